@@ -41,6 +41,8 @@ lock and no message. The cost is that files are not compressed.
 
 ## Copies, moves and earlier releases
 
+What is said of drafts here and above held up to 0.5.0. [drafts-are-scratch.md](drafts-are-scratch.md) has what replaced it.
+
 - A copy of a run has a new identity. Naming the work folder by it would refuse a branch its own copy of the
   archive, and accepting any ancestor's files would mix the two once the original had gone on. So each rank records how far
   it has written, and another identity may take over only exactly there. A refusal is recorded too: the refused

@@ -6,8 +6,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 PACKAGE = Path(__file__).parents[1] / "src/gridlink"
-EXCEPTIONS = ("apps/archive",)
-"""Folders that have yet to move such code."""
 
 _NAME = re.compile(
     r"(?<![\d.])0\.\d+\.\d+(?!\.?\d)|[a-z]_0_[1-9](?!\d)|(gridlink|release) \d+\.\d", re.IGNORECASE
@@ -19,8 +17,7 @@ _STORED_KEY = re.compile(r'\bname="\w+"')
 def mentions(package: Path) -> Iterator[str]:
     for file in sorted(package.rglob("*")):
         path = file.relative_to(package)
-        is_free = "upgrade" in path.parts or any(map(path.is_relative_to, EXCEPTIONS))
-        if file.suffix in (".py", ".pyi", ".c", ".h") and not is_free:
+        if file.suffix in (".py", ".pyi", ".c", ".h") and "upgrade" not in path.parts:
             for number, line in enumerate([file.name, *file.read_text().splitlines()]):
                 if _NAME.search(_STORED_KEY.sub("", line)):
                     yield f"{path}:{number}: only upgrade/ may name a release: {line.strip()}"

@@ -4,6 +4,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -162,10 +163,9 @@ def test_a_month_built_from_days_equals_one_read_of_the_month(start_run, keys):
         np.testing.assert_allclose(february[name][0], field.filled(np.nan), rtol=3e-7)
 
 
-def both_ranks_wait_for_more(run, days):
-    """In this job: a rank's cursor outlives the last. The land rank's first get never waits."""
+def both_ranks_wait_for_more(run, days, land_pid):
     _, land, sea = run.status().ranks
-    return land.inputs.get("sea", 0) > max(days, 1) * DAY and sea.call
+    return land.pid == land_pid and land.inputs.get("sea") == (days + 1) * DAY and sea.call
 
 
 @pytest.mark.parametrize("closes", [True, False])
@@ -184,7 +184,7 @@ def test_a_rank_that_has_only_land_keeps_in_step_and_ends_with_the_job(start_run
         if closes:
             link.close()
         else:
-            wait_until(lambda days=days: both_ranks_wait_for_more(run, days))
+            wait_until(partial(both_ranks_wait_for_more, run, days, ranks[0].pid))
             run.down()
         results(ranks)
         run.down()

@@ -4,9 +4,8 @@ import shutil
 
 import pytest
 
-from gridlink.apps.archive import series
 from tests.apps.test_archive import start_archiver
-from tests.apps.test_archive_drafts_of_other_histories import even_job, job, restore
+from tests.apps.test_archive_drafts_of_other_histories import even_job, job, restore, without_rank_1
 from tests.apps.test_archive_histories import (
     DAILY,
     NO_LAND,
@@ -42,47 +41,16 @@ def restored_in_mid_month(start_run, tmp_path):
 @pytest.mark.parametrize("value", [0, 100])
 def test_a_month_has_no_days_of_an_abandoned_history(start_run, tmp_path, value):
     run, options = restored_in_mid_month(start_run, tmp_path)
-    rank = daily_job(run, range(2, 31), *options, value=value)
-    assert ("another run" in rank.output) == bool(value)
-    assert means(tmp_path / "a/monthly") == pytest.approx([] if value else [15])
+    daily_job(run, range(2, 31), *options, value=value).result()
+    assert means(tmp_path / "a/monthly") == pytest.approx([15 + value * 29 / 31])
 
 
 def test_a_rank_that_is_behind_takes_no_finished_day_for_lost(start_run, tmp_path):
     run = even_job(start_run(f'run.end = "3d"{TWO_RANKS}'), range(3), out := tmp_path / "a")
-    assert job(edit(run, TWO_RANKS), [3, 4], out, [0]) == [0]
+    without_rank_1(edit(run, TWO_RANKS), [3, 4], out)
     to_tape(out, spared=1)
     assert job(run, [5], out) == [0, 0]
     assert means(out) == [0, 3, 4, 5]
-
-
-def test_nor_does_one_whose_reads_the_run_has_forgotten(start_run, tmp_path):
-    run = even_job(start_run(TWO_RANKS), range(2), out := tmp_path / "a")
-    assert job(run, range(2, 5), out, [0]) == [0]
-    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
-    assert job(run, [], out, [1]) == [0]
-    shutil.copytree(run.dir / "lives", tmp_path / "backup/lives", dirs_exist_ok=True)
-    to_tape(out)
-    assert job(restore(run, tmp_path), [5], out) == [0, 0]  # As after a power cut.
-    assert means(out) == [5]
-
-
-def test_nor_is_a_day_lost_whose_draft_was_half_removed(tmp_path, monkeypatch):
-    def write(rank, name):
-        own = series.Series(out, drafts, range(rank, rank + 1), 2, may_lack=lambda _: False)
-        own.write(name, [(rank, b"x")])
-
-    def die_after_one_mark(draft):
-        (draft / "0-1.written").unlink()
-        raise SystemExit
-
-    out, drafts = tmp_path / "out", tmp_path / "drafts"
-    write(0, "day1.nc")
-    with monkeypatch.context() as patch, pytest.raises(SystemExit):
-        patch.setattr(series, "_drop", die_after_one_mark)
-        write(1, "day1.nc")
-    to_tape(out)
-    write(0, "day2.nc"), write(1, "day2.nc")
-    assert [*out.iterdir(), *drafts.iterdir()] == [out / "day2.nc"]
 
 
 def test_after_a_rewind_just_the_days_from_the_cut_come_again(start_run, tmp_path):
@@ -93,13 +61,13 @@ def test_after_a_rewind_just_the_days_from_the_cut_come_again(start_run, tmp_pat
     assert means(out) == [102, 103]
 
 
-def test_reads_that_outlive_a_rewind_are_not_written_again(start_run, tmp_path):
+def test_reads_that_outlive_a_rewind_are_written_again_as_they_were(start_run, tmp_path):
     text = TWO_RANKS.replace("max_behind", 'lag = "2d", max_behind') + 'checkpoint_every = "2d"'
     run = even_job(start_run(text), range(6), out := tmp_path / "a")
     to_tape(out)
     rewind(run, "4d")
     assert job(run, [4, 5], out, value=100) == [0, 0]
-    assert means(out) == [104, 105]
+    assert means(out) == [2, 3, 104, 105]
 
 
 def test_a_day_that_is_made_again_gets_the_cells_of_a_rank_over_land(start_run, tmp_path):
@@ -135,6 +103,6 @@ def test_what_a_rewind_abandoned_is_not_compared_with_later_reads(start_run):
     monthly_job(1, [0], range(6), 0)
     rewind(run, "2d")
     monthly_job(2, [0, 1], [2], 100)
-    monthly_job(2, [0], [3, 4], 100)
+    without_rank_1(run, [3, 4], run.dir / "archive", "--monthly", value=100)
     monthly_job(1, [0], [5], 100)
     assert means(run.dir / "archive") == [0, 1, 102, 103, 104, 105]

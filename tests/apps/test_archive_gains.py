@@ -5,8 +5,9 @@ import pytest
 import xarray
 
 from gridlink import Grid
+from tests.apps.half_written import half_written
 from tests.apps.test_archive import dataset, start_archiver
-from tests.harness import results, wait_until
+from tests.harness import results
 
 DAY = 86400
 TEXT = """
@@ -35,17 +36,8 @@ def put_days(link, first, last):
 
 @pytest.mark.parametrize("behind", [0, 1])
 def test_no_file_has_values_of_both_meanings(start_run, behind):
-    run = start_run(TEXT)
+    run = half_written(start_run, TEXT, f"gains{behind}")
     out = run.dir / "archive"
-    ranks = [start_archiver(run, *OPTIONS, rank=rank) for rank in range(2)]
-    with run.join("ocean", grid=GRID) as link:
-        put_days(link, 0, 1)
-        wait_until((out / "sea_2030-02-01.nc").exists)
-        ranks[behind].pause()
-        put_days(link, 1, 3)
-    ranks[1 - behind].result()
-    ranks[behind].kill()
-    run.down()
     run.spec = start_run(GAINED, up=False).spec
     run.up()
     ranks = [start_archiver(run, *OPTIONS, rank=rank) for rank in range(2)]

@@ -12,17 +12,16 @@ import pytest
 import xarray
 
 import gridlink
-from gridlink import DataLost, RunHandle
+from gridlink import RunHandle
+from gridlink.apps.archive import months
 from gridlink.apps.archive.archiver import archive
-from gridlink.apps.archive.months import Month, drop_copies
-from gridlink.apps.archive.series import Series
 from gridlink.apps.consumer import Consumer
 from gridlink.config.coupling import couplings
 from gridlink.config.runfile import parse
 from tests.apps import ocean
 from tests.apps.ocean import DAY, OCEAN
 from tests.apps.test_archive import assert_daily_means, dataset, start_archiver, with_archiver
-from tests.apps.test_archive_jobs import copy_of, job, names
+from tests.apps.test_archive_jobs import await_draft, copy_of, job, names
 from tests.harness import cli, gridlink_command, results, wait_until
 
 DAILY = """
@@ -74,12 +73,13 @@ def test_days_that_are_half_written_outlive_an_edit_that_lengthens_the_header(st
     out, link = run.dir / "archive", run.join("ocean", grid=ocean.grid())
     ranks = [start_archiver(run, rank=rank) for rank in range(2)]
     ocean.put_days(link, 0, 1)
-    wait_until(lambda: names(out))
+    wait_until(lambda: sum(f"t={2 * DAY}" in each.call for each in run.status().ranks) == 2)
     ranks[behind].pause()
     with link:
         ocean.put_days(link, 1, 4)
-    ranks[1 - behind].result()
-    ranks[behind].kill()
+    await_draft(out)
+    for rank in ranks:
+        rank.kill()
     run.down()
     longer = text.replace('"Salinity"', '"Practical salinity of the sea near its surface"')
     run.spec = start_run(longer, up=False).spec
@@ -89,24 +89,8 @@ def test_days_that_are_half_written_outlive_an_edit_that_lengthens_the_header(st
         assert_daily_means(xarray.load_dataset(out / name), [day])
 
 
-def test_a_component_never_passes_over_a_day_that_cannot_be_finished(tmp_path):
-    def write(rank, name):
-        cells = range(rank, rank + 1)
-        series = Series(tmp_path / "out", tmp_path / "drafts", cells, 2, may_lack=lambda _: False)
-        series.write(name, [(rank, b"x")])
-
-    write(0, "day1")
-    write(0, "day2")
-    for _ in range(2):
-        with pytest.raises(DataLost, match="day1 cannot be finished"):
-            write(1, "day2")
-    shutil.rmtree(tmp_path / "drafts/day1.draft")
-    write(1, "day2")
-    assert os.listdir(tmp_path / "out") == ["day2"]
-
-
 @pytest.mark.parametrize(("value", "rewound"), [(0, False), (100, False), (100, True)])
-def test_a_restored_backup_goes_on_only_with_the_same_values(start_run, tmp_path, value, rewound):
+def test_a_restored_backup_takes_back_the_later_files(start_run, tmp_path, value, rewound):
     run, options = start_run(DAILY.format(ranks=1, archiver=SEA)), ("--out", tmp_path / "out")
     daily_job(run, range(2), *options).result()
     shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
@@ -116,17 +100,18 @@ def test_a_restored_backup_goes_on_only_with_the_same_values(start_run, tmp_path
         daily_job(run, [4], *options).result()
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
-    rank = daily_job(run, range(2, 6), *options, value=value)
-    if not value:
-        rank.result()
-        assert means(tmp_path / "out") == [0, 1, 2, 3, 4, 5]
+    rank = daily_job(run, range(2, 4), *options, value=value)
+    if rewound:  # The folder has heeded a rewind that this run knows nothing of.
+        for life in (rank, daily_job(run, [], *options)):
+            assert life.wait() == 1
+            assert "a backup that has been restored" in life.output
+        assert means(tmp_path / "out") == [0, 1, 2, 3, 4]
+        daily_job(run, [], "--out", tmp_path / "new").result()
+        assert means(tmp_path / "new") == [102, 103]
         return
-    for life in (rank, daily_job(run, [], *options)):
-        assert life.wait() == 1
-        assert "a backup that has been restored" in life.output
-    assert means(tmp_path / "out") == [0, 1, 2, 3, 4]
-    daily_job(run, [], "--out", tmp_path / "new").result()
-    assert means(tmp_path / "new")[-4:] == [102, 103, 104, 105]
+    rank.result()
+    assert means(tmp_path / "out") == [0, 1, value + 2, value + 3]
+    assert {*means(tmp_path / "out/rewound")} == ({2, 3, 4} if value else {3, 4})
 
 
 def test_a_rewind_leaves_alone_an_input_whose_name_extends_anothers(start_run):
@@ -163,8 +148,7 @@ def test_a_rank_over_land_leaves_no_drafts_ahead_and_takes_every_checkpoint(star
         wait_until(lambda last=last: len(names(out)) == last)
         wait_until(lambda last=last: run.status().components[1].restart_time == last * DAY)
         wait_until(lambda: len(list(run.dir.glob("lives/*/*"))) == len(run.processes))  # all joined
-        wait_until(lambda: run.status().ranks[2].inputs["sea"] >= 100 * DAY)
-        wait_until(lambda: not list(out.glob(".gridlink/*/steps/*.draft")))
+        wait_until(lambda: not list(out.glob(".gridlink/*/drafts/*.step*")))
         run.down()
         results(ranks)
         land.abort(), sea.abort()
@@ -271,20 +255,17 @@ def test_a_guests_rank_over_land_holds_up_no_other_input_while_it_waits(start_ru
 def test_copies_of_totals_outlast_a_lead_over_the_latest_cut(tmp_path):
     text = with_archiver(1, "max_behind = 40").replace("2030-01-30", "2030-01-01")
     run = parse(text.replace("[components.ocean]", '[components.ocean]\ncheckpoint_every = "1d"'))
-    month = Month(run, couplings(run.components)["archiver.sea"], tmp_path, range(72), 0)
+    month = months.Month(run, couplings(run.components)["archiver.sea"], tmp_path, range(72), 0)
     fields = {n: f.reshape(*f.shape[:-2], 72) for n, f in ocean.fields(0).items()}
     for day in range(1, 31):
         frame = gridlink.Frame(day * DAY, (0, 0), fields, lambda name: 1.0 * ~fields[name].mask)
         month.add((day - 1) * DAY, day * DAY, frame)
-        drop_copies(run, tmp_path, lambda: [0, 3 * DAY, 4 * DAY])
+        months.drop_copies(run, tmp_path, lambda: [0, 3 * DAY, 4 * DAY])
     kept = sorted(int(file.name.split(".")[1]) // DAY for file in tmp_path.glob("*.cut"))
     assert kept == list(range(3, 30))  # The totals themselves reach to the last day.
 
 
-@pytest.mark.parametrize("order", [(0, 1), (1, 0)], ids=["land first", "sea first"])
-def test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder(
-    start_run, tmp_path, order
-):
+def test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder(start_run, tmp_path):
     run = start_run(DAILY.format(ranks=2, archiver=SEA))
     with run.join("ocean", 0, grid=NORTHERN, cells=HALVES[0]) as land:
         sea = run.join("ocean", 1, grid=NORTHERN, cells=HALVES[1])
@@ -294,8 +275,7 @@ def test_a_rank_over_land_that_had_read_on_leaves_no_gap_in_a_new_folder(
         links[0].get("sea", day * DAY)
     for link in links:
         link.abort()
-    for rank in order:
-        start_archiver(run, "--out", tmp_path / "new", rank=rank).result()
+    results([start_archiver(run, "--out", tmp_path / "new", rank=rank) for rank in range(2)])
     assert means(tmp_path / "new") == [0, 1, 2, 3]
 
 

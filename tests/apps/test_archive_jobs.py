@@ -1,7 +1,6 @@
 """An archive through a long experiment: copies, moves, other ranks, and the ends of time."""
 
 import shutil
-import signal
 
 import numpy as np
 import pytest
@@ -83,13 +82,14 @@ def held_back(run, *options):
     link = run.join("ocean", grid=ocean.grid())
     ranks = [start_archiver(run, *options, rank=rank) for rank in range(2)]
     ocean.put_days(link, 0, 1)
-    wait_until(lambda: names(run.dir / "archive"))
+    wait_until(lambda: sum(f"t={2 * DAY}" in each.call for each in run.status().ranks) == 2)
     ranks[1].pause()
     return link, ranks
 
 
-def await_draft(run, date):
-    wait_until(lambda: any((run.dir / "archive").glob(f".gridlink/*/steps/*{date}*/*.written")))
+def await_draft(out):
+    """Until some rank has written its cells of a file that lacks another's."""
+    wait_until(lambda: any(out.glob(".gridlink/*/drafts/*.step.*.*.*")))
 
 
 def test_every_day_is_written_as_year_9999_ends_with_one_rank_behind(start_run):
@@ -97,7 +97,7 @@ def test_every_day_is_written_as_year_9999_ends_with_one_rank_behind(start_run):
     link, ranks = held_back(run)
     with link:
         ocean.put_days(link, 1, 10)
-    await_draft(run, "10000-01-04")
+    await_draft(run.dir / "archive")
     ranks[1].resume()
     assert results(ranks) == ["", ""]
     assert len(names(run.dir / "archive")) == 10
@@ -130,7 +130,7 @@ def by_copying(old, new):
 
 
 @pytest.mark.parametrize(
-    ("part", "move"), [("monthly", shutil.move), ("", shutil.move), ("", by_copying)]
+    ("part", "move"), [(".gridlink/positions", shutil.move), ("", shutil.move), ("", by_copying)]
 )
 def test_folders_may_be_moved_away_in_mid_run_with_days_half_written(start_run, part, move):
     run = start_run(with_archiver(2).replace(*FROM_FEBRUARY))
@@ -138,10 +138,10 @@ def test_folders_may_be_moved_away_in_mid_run_with_days_half_written(start_run, 
     link, ranks = held_back(run, "--monthly")
     with link:
         ocean.put_days(link, 1, 3)
-        await_draft(run, "02-03")
-        wait_until(lambda: run.status().ranks[1].state == "waiting")
+        await_draft(out)
+        ranks[0].pause()
         move(out / part, away)
-        ranks[1].resume()
+        ranks[0].resume(), ranks[1].resume()
         ocean.put_days(link, 3, 28)
     assert results(ranks) == ["", ""]
     assert_daily_means(dataset(out), range(0 if part else 1, 28))
@@ -163,7 +163,7 @@ def test_a_run_folder_that_is_moved_is_not_made_anew_for_the_archive(start_run):
     run = start_run(with_archiver(2))
     link, ranks = held_back(run)
     ocean.put_days(link, 1, 3)
-    await_draft(run, "02-01")
+    await_draft(run.dir / "archive")
     moved = run.dir.rename(run.path / "moved")
     ranks[1].resume()
     ranks[1].wait()
@@ -179,8 +179,9 @@ def test_a_month_outlives_a_change_of_ranks_that_had_come_unequally_far(start_ru
     link, ranks = held_back(run, "--monthly")
     with link:
         ocean.put_days(link, 1, 30)
-    ranks[0].result()
-    ranks[1].signal(signal.SIGKILL)
+    await_draft(run.dir / "archive")
+    for rank in ranks:
+        rank.kill()
     run.down()
     run.spec = start_run(text.replace("ranks = 2", "ranks = 3"), up=False).spec
     assert results(job(run, 30, 31, "--monthly")) == [""] * 3

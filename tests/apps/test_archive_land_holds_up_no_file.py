@@ -8,6 +8,7 @@ import xarray
 
 from gridlink.apps.choices import chosen_grid
 from gridlink.config.runfile import load
+from tests.apps.half_written import half_written
 from tests.apps.test_archive_land_left_behind import DAY, SEA, archivers, put, text
 from tests.harness import gridlink_command, results, wait_until
 from tests.runs.stories import INDEX, globe
@@ -83,31 +84,40 @@ def test_its_cells_hold_what_a_single_rank_writes_there(start_run, source, fill,
     assert one == four
 
 
-@pytest.mark.parametrize("last_read", [1, 9])
-def test_it_gains_sources_by_an_edit_behind_or_ahead_of_the_others(start_run, last_read):
-    run = start_run(before := text(4).replace('fields.x = "K"', 'fields = ["x", "y"]').replace(
-        'lag = "1d"', 'lag = "1d", fields.x = {}'
-    ))  # fmt: skip
+TWO_FIELDS = text(4).replace('fields.x = "K"', 'fields = ["x", "y"]')
+TWO_FIELDS = TWO_FIELDS.replace('lag = "1d"', 'lag = "1d", fields.x = {}')
+ON_6X4 = "archive", "--component", "archiver", "--grid", "6x4"
 
-    def job(days):
-        with run.join("ocean", grid=SEA) as ocean:
-            for day in days:
-                ocean.put("out", day * DAY, dict.fromkeys("xy", np.full(SEA.shape, float(day))))
 
-    command = gridlink_command("archive", "--component", "archiver", "--grid", "6x4")
-    sea = [run.start(command, rank) for rank in (1, 2, 3)]
+def put_both(run, days):
+    with run.join("ocean", grid=SEA) as ocean:
+        for day in days:
+            ocean.put("out", day * DAY, dict.fromkeys("xy", np.full(SEA.shape, float(day))))
+
+
+def four_days(run, last_read):
+    """The rank over land stops at another day."""
+    sea = [run.start(gridlink_command(*ON_6X4), rank) for rank in (1, 2, 3)]
     land = run.join("archiver", 0, grid=chosen_grid("6x4"), cells=np.arange(6))
-    job(range(4))
+    put_both(run, range(4))
     for day in range(1, last_read + 1):
         land.get("sea", day * DAY)
     land.close()
     results(sea)
     run.down()
-    run.file.write_text(before.replace("x = {}", 'x = {}, fields.y.fill = "nearest"'))
+
+
+@pytest.mark.parametrize("is_ahead", [False, True])
+def test_it_gains_sources_by_an_edit_behind_or_ahead_of_the_others(start_run, is_ahead):
+    if is_ahead:  # Only an earlier release let it run ahead.
+        run = half_written(start_run, TWO_FIELDS, "land_ahead")
+    else:
+        four_days(run := start_run(TWO_FIELDS), 1)
+    run.file.write_text(TWO_FIELDS.replace("x = {}", 'x = {}, fields.y.fill = "nearest"'))
     run.spec = load(run.file)
     run.up()
-    ranks = [run.start(command, rank) for rank in range(4)]
-    job(range(4, 12))
+    ranks = [run.start(gridlink_command(*ON_6X4), rank) for rank in range(4)]
+    put_both(run, range(4, 12))
     results(ranks)
     assert len(list(run.dir.glob("archive/*.nc"))) == 12
     assert int(xarray.load_dataset(run.dir / "archive/sea_2030-02-12.nc").y.count()) == 24
@@ -143,13 +153,12 @@ def test_cells_that_are_filled_from_afar_are_not_taken_for_it(start_run, tmp_pat
     grid = chosen_grid("6x4")
     links = [run.join("archiver", r, grid=grid, cells=cells) for r, cells in enumerate(INDEX)]
     with run.join("ocean", grid=SEA) as ocean:
-        put(ocean, range(3))
+        put(ocean, range(4))
     for day in (1, 2, 3):
         links[0].get("sea", day * DAY)
     for link in links:
         link.abort()
-    results([run.start(command, rank) for rank in (1, 2, 3)])
-    run.start(command, 0).wait()
+    results([run.start(command, rank) for rank in range(4)])
     files = sorted(run.dir.glob("archive/*.nc"))
     assert files
     for file in files:

@@ -1,16 +1,12 @@
 """A job of 0.4.0 ended while the archiver's rank over land was days behind the others."""
 
-import os
-
 import netCDF4
 import numpy as np
 import pytest
 
-from gridlink import RunHandle
-from gridlink.apps.archive import archiver
-from gridlink.apps.consumer import Consumer
 from gridlink.config.runfile import load
-from tests.harness import gridlink_command, results, wait_until
+from tests.apps.half_written import half_written
+from tests.harness import gridlink_command, results
 from tests.runs.stories import INDEX, globe
 
 DAY = 86400
@@ -34,12 +30,6 @@ def archivers(run):
     return [run.start(command, rank) for rank in range(run.spec.components["archiver"].ranks)]
 
 
-def each_writes_its_own_cells(rank):
-    archiver.shares_written = lambda *_: [rank]
-    handle = RunHandle(os.environ["GRIDLINK_RUN"])
-    archiver.archive(Consumer(handle, "archiver", rank), handle.path / "archive", monthly=True)
-
-
 def put(ocean, days):
     for day in days:
         ocean.put("out", day * DAY, {"x": np.full(SEA.shape, float(day))})
@@ -47,15 +37,7 @@ def put(ocean, days):
 
 @pytest.mark.parametrize("ranks", [2, 4, 7])
 def test_the_new_ranks_finish_its_days_and_its_month(start_run, ranks):
-    run = start_run(text(4))
-    land, *sea = (run.spawn(each_writes_its_own_cells, rank) for rank in range(4))
-    with run.join("ocean", grid=SEA) as ocean:
-        put(ocean, range(2))
-        wait_until((run.dir / "archive/sea_2030-02-02.nc").exists)
-        land.kill()
-        put(ocean, range(2, 12))
-    results(sea)
-    run.down()
+    run = half_written(start_run, text(4), "own_cells")
     run.file.write_text(text(ranks))
     run.spec = load(run.file)
     with run.up().join("ocean", grid=SEA) as ocean:

@@ -14,7 +14,7 @@ from gridlink.config.runfile import parse
 FIELD = st.tuples(st.sampled_from(["float32", "float64"]), st.integers(0, 3), st.integers(0, 99))
 
 
-def layout(fields, reduce, grid, cells):
+def layout(fields, reduce, grid):
     run = parse(f"""
         [components.model]
         ranks = 1
@@ -23,7 +23,7 @@ def layout(fields, reduce, grid, cells):
         ranks = 1
         inputs.in = {{ from = "model.out", reduce = "{reduce}" }}
     """)
-    return Layout(run, Target(couplings(run.components)["archiver.in"], grid, lambda: grid), cells)
+    return Layout(run, Target(couplings(run.components)["archiver.in"], grid, lambda: grid))
 
 
 @settings(deadline=None, max_examples=40)
@@ -49,7 +49,7 @@ def test_the_library_reads_back_what_the_ranks_wrote(tmp_path_factory, specs, re
             cells = range(grid.size * rank // ranks, grid.size * (rank + 1) // ranks)
             own = {name: field[..., cells.start : cells.stop] for name, field in fields.items()}
             frame = Frame(40, (30, 40), own, lambda name, own=own: 0.5 * ~own[name].mask)
-            for offset, content in layout(text, reduce, grid, cells).extents(20, 40, frame, cells):
+            for offset, content in layout(text, reduce, grid).extents(20, 40, frame, cells):
                 file.seek(offset)
                 file.write(content)
     with netCDF4.Dataset(path) as found:
@@ -68,4 +68,4 @@ def test_the_library_reads_back_what_the_ranks_wrote(tmp_path_factory, specs, re
 )
 def test_a_field_that_the_format_cannot_hold_is_refused(fields, message):
     with pytest.raises(ConfigError, match=message):
-        layout(fields, "mean", regular_grid(360, 180), range(1))
+        layout(fields, "mean", regular_grid(360, 180))

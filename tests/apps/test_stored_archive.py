@@ -65,20 +65,27 @@ def store(archive):
         stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "token", "archive"))
 
 
-def resumed(start_run, text, *options):
-    run = start_run(text, up=False)
-    stored.unpack("archive_0.3.0.tar.gz", run.dir)
+def job(run, first, last, *options):
     run.up()
     ranks = [start_archiver(run, "--monthly", *options, rank=rank) for rank in range(2)]
     with run.join("ocean", grid=GRID) as link:
-        put_days(link, 4, 28)
-    return run, results(ranks)
+        put_days(link, first, last)
+    for rank in ranks:
+        rank.wait()
+    run.down()
+    return ranks
+
+
+def resumed(start_run, text, *options):
+    run = start_run(text, up=False)
+    stored.unpack("archive_0.3.0.tar.gz", run.dir)
+    return run, results(job(run, 4, 28, *options))
 
 
 @pytest.mark.parametrize("text", [TEXT, NAMED], ids=["as it was", "with new keys"])
 def test_it_goes_on_as_one_dataset(start_run, text):
     run, said = resumed(start_run, text)
-    assert "0.3.0 began these files" in said[0]
+    assert "an earlier release began these files" in said[0]
     out = run.dir / "archive"
     found = xarray.open_mfdataset(
         f"{out}/sea_*.nc", data_vars="minimal", compat="equals", join="exact"
@@ -91,7 +98,12 @@ def test_it_goes_on_as_one_dataset(start_run, text):
 
 
 def test_another_folder_has_the_models_centres_and_vectors(start_run, tmp_path):
-    run, _ = resumed(start_run, NAMED, "--out", tmp_path / "new")
+    run, new = start_run(NAMED, up=False), ("--out", tmp_path / "new")
+    stored.unpack("archive_0.3.0.tar.gz", run.dir)
+    for rank in job(run, 4, 4, *new):
+        assert rank.wait() == 1 and "Run one more job with --out" in rank.output
+    results(job(run, 4, 6))
+    results(job(run, 6, 28, *new))
     assert (run.dir / "archive" / "sea_2030-02-04.nc").exists()
     found = xarray.load_dataset(tmp_path / "new" / "sea_2030-02-28.nc")
     assert found.lat.values.tolist() == [3, 13]

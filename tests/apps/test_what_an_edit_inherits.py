@@ -10,6 +10,7 @@ import xarray
 from gridlink import ConfigError, Grid
 from gridlink.config.runfile import load
 from tests.apps import test_archiver_started_by_hand as by_hand
+from tests.apps.half_written import half_written
 from tests.apps.ocean import DAY, LAT, LON
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_histories import (
@@ -22,7 +23,6 @@ from tests.apps.test_archive_histories import (
     put_daily,
     rewind,
 )
-from tests.apps.test_archive_jobs import names
 from tests.harness import results, wait_until
 from tests.runs.stories import GRID
 
@@ -70,20 +70,6 @@ def test_a_recorded_model_repeats_no_read_on_other_cells(start_run, tmp_path, mo
         link.abort()
 
 
-def half_written(start_run, text, behind, grid=NO_LAND):
-    """Gives a run that is down, and in which one of two ranks has yet to write days 1 to 3."""
-    run = start_run(text)
-    ranks = [start_archiver(run, rank=rank) for rank in range(2)]
-    with run.join("ocean", grid=grid) as ocean:
-        put_daily(ocean, [0])
-        wait_until(lambda: names(run.dir / "archive"))
-        ranks[behind].kill()
-        put_daily(ocean, range(1, 4))
-    ranks[1 - behind].result()
-    run.down()
-    return run
-
-
 def job(run, days, grid=NO_LAND):
     ranks = [start_archiver(run, rank=rank) for rank in range(2)]
     with run.join("ocean", grid=grid) as ocean:
@@ -95,37 +81,52 @@ ROOMY = 'inputs.sea = { from = "ocean.surface", max_behind = 9 }'
 TWO_RANKS = DAILY.format(ranks=1, archiver=ROOMY).replace("r]\nranks = 1", "r]\nranks = 2")
 COASTAL = Grid.rectilinear(LON, LAT, NO_LAND.index % 12 >= 4)
 """Each rank has land and sea. On `NORTHERN`, the first has only land."""
+GRIDS = {"sea": NO_LAND, "coast": COASTAL, "land": NORTHERN}
 
 
-@pytest.mark.parametrize("grid", [NO_LAND, COASTAL, NORTHERN], ids=["sea", "coast", "land"])
+@pytest.mark.parametrize("grid", GRIDS)
 @pytest.mark.parametrize("behind", [0, 1])
 def test_drafts_of_a_release_that_kept_no_headers_outlive_an_edit(start_run, behind, grid):
-    run = half_written(start_run, TWO_RANKS, behind, grid)
+    run = half_written(start_run, TWO_RANKS, f"{grid}{behind}")
     (header,) = run.dir.glob("archive/.gridlink/*/*.header")
     header.unlink()
     edit(run, TWO_RANKS.replace('["x"]', '{ x.long_name = "A label that needs more room" }'))
-    job(run.up(), range(4, 6), grid)
+    job(run.up(), range(4, 6), GRIDS[grid])
     assert means(run.dir / "archive") == list(range(6))
 
 
-def test_they_are_finished_without_labels_if_no_file_has_their_header(start_run):
-    run = half_written(start_run, TWO_RANKS, 0)
+def test_they_are_finished_though_no_file_has_their_header(start_run):
+    run = half_written(start_run, TWO_RANKS, "sea0")
     for file in [*run.dir.glob("archive/.gridlink/*/*.header"), *run.dir.glob("archive/*.nc")]:
         file.unlink()
     edit(run, TWO_RANKS.replace('["x"]', '{ x.long_name = "A label that needs more room" }'))
     job(run.up(), range(4, 6))
     assert means(run.dir / "archive")[-5:] == list(range(1, 6))
-    assert "long_name" not in xarray.load_dataset(run.dir / "archive/sea_1980-01-03.nc").x.attrs
+
+
+def test_a_stored_day_that_cannot_be_finished_is_never_passed_over(start_run):
+    run = half_written(start_run, TWO_RANKS, "sea1")
+    (mark,) = run.dir.glob("archive/.gridlink/*/steps/sea_1980-01-02.nc.draft/*.written")
+    mark.unlink()
+    ranks = [start_archiver(run.up(), rank=rank) for rank in range(2)]
+    with run.join("ocean", grid=NO_LAND) as ocean:
+        put_daily(ocean, [4])
+    assert ranks[0].wait() == 1 and "1980-01-02.nc cannot be finished" in ranks[0].output
+    run.down()
+    ranks[1].wait()
+    shutil.rmtree(mark.parent)
+    job(run.up(), [5])
+    assert means(run.dir / "archive") == [0, 2, 3, 4, 5]
 
 
 @pytest.mark.parametrize(
     "grid, behind, written",
-    [(NO_LAND, 0, [0]), (COASTAL, 0, [0]), (NORTHERN, 1, [0]), (NORTHERN, 0, [0, 1, 2, 3])],
+    [("sea", 0, [0]), ("coast", 0, [0]), ("land", 1, [0]), ("land", 0, [0, 1, 2, 3])],
     ids=["sea", "coast", "land is ahead", "no file waits for land"],
 )
 def test_an_archiver_that_returns_passes_over_the_drafts_it_left(start_run, grid, behind, written):
     other = '\n[components.other]\nranks = 1\ninputs.sea = { from = "ocean.surface", every = "9d" }'
-    run = half_written(start_run, TWO_RANKS + other, behind, grid)
+    run, grid = half_written(start_run, TWO_RANKS, f"{grid}{behind}"), GRIDS[grid]
     edit(run, TWO_RANKS.partition("[components.archiver]")[0] + other)
     with run.up().join("ocean", grid=grid) as ocean:
         put_daily(ocean, range(4, 6))
@@ -135,7 +136,7 @@ def test_an_archiver_that_returns_passes_over_the_drafts_it_left(start_run, grid
     assert means(run.dir / "archive") == [*written, 6, 7]
 
 
-def test_the_read_at_a_cut_keeps_its_file_though_an_edit_changes_its_values(start_run):
+def test_the_read_at_a_cut_has_both_files_if_an_edit_changes_its_values(start_run):
     def text(more=""):
         return DAILY.format(ranks=1, archiver=LAGGED.format(more))
 
@@ -145,7 +146,8 @@ def test_the_read_at_a_cut_keeps_its_file_though_an_edit_changes_its_values(star
     edit(run, text(', normalize = "cell"'))
     daily_job(run, range(2, 5), *coarse).result()
     found = means(run.dir / "archive")
-    assert found[:2] == pytest.approx([0, 1])
+    assert found[:2] == pytest.approx([0, 0.75])
+    assert means(run.dir / "archive/rewound") == pytest.approx([1, 2, 3])
     assert len(found) == 5
 
 
@@ -161,9 +163,8 @@ def test_a_file_that_was_compressed_is_not_taken_for_another_runs(start_run, tmp
         data.x.values = data.x.values.round()
         data.to_netcdf(small, encoding={"x": {"zlib": True}})
         os.replace(small, file)
-    for digests in [] if loss else list(out.glob(".gridlink/*/*.digests")):
-        digests.unlink()  # 0.4.0 kept none.
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
     daily_job(run, range(2, 5), "--out", out, value=loss).result()
-    assert means(out) == [0, 1, 2, 3, 4 + loss]
+    assert means(out) == [0, 1, 2 + loss, 3 + loss, 4 + loss]
+    assert means(out / "rewound") == [2, 3]

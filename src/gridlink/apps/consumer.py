@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -31,15 +31,11 @@ class Read:
     frame: Frame
     grid: Grid
     cells: NDArray[np.int64]
-    repeated: bool
-    """Whether this rank's last life was given it already."""
 
 
 Defaults = Callable[[Sequence[Coupling]], Iterator[Grid]]
 """For inputs that share a grid: the best one, and then those that a job may once have chosen."""
 OnFrame = Callable[[Read], None]
-OnEnd = Callable[[str, int], None]
-"""Is told of an input whose stream has ended, and of the first read that it lacks."""
 
 
 @dataclass
@@ -113,25 +109,15 @@ class Consumer:
         rank, ranks = self.own_rank if rank is None else rank, self.spec.ranks
         return range(grid.size * rank // ranks, grid.size * (rank + 1) // ranks)
 
+    def read(self, link: Link, grids: Mapping[str, Grid], name: str, t: int, frame: Frame) -> Read:
+        share = self.share(grid := grids[self.couplings[name].input.grid])
+        return Read(link, name, t, frame, grid, np.arange(share.start, share.stop))
+
     @contextmanager
-    def reads(
-        self,
-        grids: Mapping[str, Grid],
-        *,
-        patient: bool,
-        leave_on: type[BaseException],
-        on_end: OnEnd | None = None,
-        on_join: Callable[[Link], None] = lambda _: None,
-        on_released: Callable[[str, int], None] = lambda *_: None,
-    ) -> Iterator[Iterator[Read]]:
-        """Every read, until each stream ends or the run stops.
+    def joined(self, grids: Mapping[str, Grid], leave_on: type[BaseException]) -> Iterator[Link]:
+        """A guest leaves the run on a `leave_on` exception.
 
-        The brokers keep a read until the next one of its input is taken from the iterator. The
-        last read of a life that did not close is made again, and `on_released` is told if that one
-        is no longer kept. A `patient` consumer outwaits a lost producer.
-
-        A guest leaves the run on a `leave_on` exception; any other is a crash, after
-        which the run keeps its reads for it.
+        Any other is a crash, after which the run keeps its reads for it.
         """
         shares = {name: self.share(grid) for name, grid in grids.items()}
         cells = {name: np.arange(share.start, share.stop) for name, share in shares.items()}
@@ -142,75 +128,66 @@ class Consumer:
             link = gridlink.attach(
                 self.name, self.inputs, rank=self.own_rank, ranks=self.ranks, **where
             )
-
-        def each_read() -> Iterator[Read]:
-            on_join(link)
-            for name, t, frame, repeated in _frames(
-                link, self.handle, patient, on_end, on_released
-            ):
-                grid = self.couplings[name].input.grid
-                yield Read(link, name, t, frame, grids[grid], cells[grid], repeated)
-
         with link:
             try:
-                yield each_read()
+                yield link
             except leave_on:
                 if self.inputs is not None:
                     link.close()
                 raise
 
+    def reads(self, link: Link, grids: Mapping[str, Grid]) -> Iterator[Read]:
+        """Every read, until each stream ends or the run stops. A lost producer is outwaited.
 
-def _frames(
-    link: Link,
-    handle: RunHandle,
-    patient: bool,
-    on_end: OnEnd | None,
-    on_released: Callable[[str, int], None],
-) -> Iterator[tuple[str, int, Frame, bool]]:
-    inputs = link.couplings
-    try:
-        unread = {name: max(link.next_time(name), link.couplings[name].first) for name in inputs}
-        done = {name: max(inputs[name].first, link.closed_at(name)) for name in inputs}
-        due = {n: t - inputs[n].input.every if t > done[n] else t for n, t in unread.items()}
-        interval, marked = link.spec.checkpoint_every, link.restart_time
-        pacer = Pacer(handle)
+        The last read of a life that did not close is made again, if it is still kept.
+        """
+        inputs, pacer = link.couplings, Pacer(self.handle)
         held: dict[str, Frame] = {}
-
-        def turn(name: str) -> tuple[int, bool]:
-            """The producers' order, so that a lagged input never waits behind a later put."""
-            return due[name] - inputs[name].input.lag, is_sourceless(link, name)
-
-        while due:
-            # None is left out: a checkpoint is complete only when every rank has taken it.
-            while interval and next_due(interval, marked) <= min(due.values()):
-                link.checkpoint(marked := next_due(interval, marked))
-            name = min(due, key=turn)
-            t = due[name]
-            try:
-                if not inputs[name].exists(t):
-                    raise EndOfStream("it is past run.end")
-                if name not in held and not is_sourceless(link, name):
-                    # Only a get tells. An input without sources then lets the others go first.
-                    held[name] = _get(link, name, t, patient)
+        try:
+            unread = {name: max(link.next_time(name), inputs[name].first) for name in inputs}
+            done = {name: max(inputs[name].first, link.closed_at(name)) for name in inputs}
+            due = {n: t - inputs[n].input.every if t > done[n] else t for n, t in unread.items()}
+            for name, t in in_turn(link, due, partial(is_sourceless, link)):
+                try:
+                    if not inputs[name].exists(t):
+                        raise EndOfStream("it is past run.end")
+                    if name not in held and not is_sourceless(link, name):
+                        # Only a get tells. An input without sources then lets the others go first.
+                        held[name] = patient_get(link, name, t)
+                        continue
+                    if is_sourceless(link, name):
+                        pacer.await_put(inputs[name], t)
+                    frame = held.pop(name) if name in held else patient_get(link, name, t)
+                    yield self.read(link, grids, name, t, frame)
+                except EndOfStream:
+                    del due[name]
+                    link.set_aside(name)
                     continue
-                if is_sourceless(link, name):
-                    pacer.await_put(inputs[name], t)
-                frame = held.pop(name) if name in held else _get(link, name, t, patient)
-                yield name, t, frame, t < unread[name]
-            except EndOfStream:
-                del due[name]
-                link.set_aside(name)
-                if on_end:
-                    on_end(name, t)
-                continue
-            except StepReleased:
-                if t >= unread[name]:
-                    raise
-                on_released(name, t)
-            due[name] += inputs[name].input.every
-    except RunStopped as error:
-        if REWOUND in str(error):
-            log.warning("%s", error)
+                except StepReleased:
+                    if t >= unread[name]:
+                        raise
+                due[name] += inputs[name].input.every
+        except RunStopped as error:
+            if REWOUND in str(error):
+                log.warning("%s", error)
+
+
+def in_turn(
+    link: Link, due: Mapping[str, int], is_last: Callable[[str], bool] = lambda _: False
+) -> Iterator[tuple[str, int]]:
+    """The next of the reads that are `due`, which the caller moves on. It takes the checkpoints.
+
+    The order is the producers', so that a lagged input never waits behind a later put.
+    """
+    interval, marked = link.spec.checkpoint_every, link.restart_time
+    while due:
+        # None is left out: a checkpoint is complete only when every rank has taken it.
+        while interval and next_due(interval, marked) <= min(due.values()):
+            link.checkpoint(marked := next_due(interval, marked))
+        name = min(
+            due, key=lambda each: (due[each] - link.couplings[each].input.lag, is_last(each))
+        )
+        yield name, due[name]
 
 
 def is_sourceless(link: Link, name: str) -> bool:
@@ -218,11 +195,17 @@ def is_sourceless(link: Link, name: str) -> bool:
     return bool(link.run_id) and link.has_sources(name) is False
 
 
-def _get(link: Link, name: str, t: int, patient: bool) -> Frame:
+def patient_get(
+    link: Link,
+    name: str,
+    t: int,
+    patient: bool = True,
+    keep: Callable[[Frame], Frame] = lambda frame: frame,
+) -> Frame:
     told = False
     while True:
         try:
-            return link.get(name, t)
+            return link.get(name, t, keep=keep)
         except (PeerLost, PeerStalled) as error:
             if not patient:
                 raise

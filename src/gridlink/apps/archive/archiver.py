@@ -1,45 +1,45 @@
-"""One rank of the archiver. It asks for a read only when the one before is on disk."""
+"""One rank of the archiver. Its get returns only once all ranks' file of that read is published.
+
+So a read that the run counts as made is in the archive, and any other can be made again.
+"""
 
 import logging
-from collections.abc import Callable, Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 
-from gridlink import Grid, Link
-from gridlink.apps.archive.earlier_folders import (
-    EarlierFolder,
-    Handover,
-    archived_runs,
-    earlier_folders,
-    has_drafts,
-    has_shares,
-    is_first_of_a_copy,
-    note_folder,
-)
+from gridlink import Frame, Grid, Link
 from gridlink.apps.archive.input_writer import InputWriter
-from gridlink.apps.archive.lives import Lives
-from gridlink.apps.archive.peers import Peers
-from gridlink.apps.archive.sourceless import shares_written, without_sources
+from gridlink.apps.archive.place import HIDDEN, Place
+from gridlink.apps.archive.ranks import Ranks
+from gridlink.apps.archive.sourceless import Shares
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.unfinished import unfinished
-from gridlink.apps.consumer import Consumer, OnFrame, Read
-from gridlink.errors import ConfigError, RunStopped, Timeout
+from gridlink.apps.consumer import Consumer, OnFrame, in_turn, patient_get
+from gridlink.apps.pacer import Pacer
+from gridlink.errors import ConfigError, EndOfStream, RunStopped, StepReleased, Timeout
 from gridlink.spec import Coupling, MergedCoupling
+from gridlink.status import REWOUND
+from gridlink.util import signals
 from gridlink.util.file_errors import StrictPath
 from gridlink.util.full_disk import when_there_is_room
 
 log = logging.getLogger(__name__)
 _MOST_MOVES = 3
+_ROUND = 1.0
+"""The seconds for which a rank looks only at the draft, before it looks at the other ranks."""
+_SHORTEST_PAUSE = 0.001
 
 
 def archive(
     consumer: Consumer, out: Path, monthly: bool = False, on_frame: OnFrame | None = None
 ) -> None:
     """Write every read into `out`, until the streams end or the run stops."""
-    out = StrictPath(out)
-    consumer.handle.hold()
-    grid_of, lives = cache(consumer.handle.grid), Lives(consumer.handle)
+    out, handle = StrictPath(out), consumer.handle
+    handle.hold()
+    grid_of = cache(handle.grid)
     defaults: list[Grid] = []
 
     def offered(couplings: Sequence[Coupling]) -> Iterator[Grid]:
@@ -47,137 +47,177 @@ def archive(
             defaults.append(grid)
             yield grid
 
-    @cache
-    def peers(name: str) -> Peers:
-        share = partial(consumer.share, grids[consumer.couplings[name].input.grid])
-        return Peers(consumer.handle, links[0], name, share)
-
-    grids, writers, new_writer = consumer.grids(offered), {}, {}
+    grids, places = consumer.grids(offered), {}
     for name, coupling in consumer.couplings.items():
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
         target = Target(coupling, source() if grid in defaults else grid, source)
-        new_writer[name] = partial(
-            InputWriter,
-            consumer.handle,
-            target,
-            monthly=monthly,
-            lives=lives,
-            peers=partial(peers, name),
-            ancestors=archived_runs(consumer.handle),
-        )
-        writers[name] = new_writer[name](consumer.share(grid), out)
+        places[name] = Place(handle, target, consumer.share(grid), out, monthly)
+    ranks = Ranks(consumer, out / HIDDEN / "positions")
+    with handle.as_archiver(), consumer.joined(grids, leave_on=KeyboardInterrupt) as link:
+        try:
+            if link.run_id and consumer.inputs is None:
+                handle.declare_archiver(consumer.name)
+            _Rank(consumer, link, grids, places, ranks, on_frame).run()
+        except RunStopped as error:  # The rest of the reads are for its next job.
+            if REWOUND in str(error):
+                log.warning("%s", error)
 
-    def ended(name: str, t: int) -> None:
-        coupling = consumer.couplings[name]
+
+class _Unread(Exception):
+    """Breaks off a get, whose read then stays unread."""
+
+
+class _Rank:
+    def __init__(
+        self,
+        consumer: Consumer,
+        link: Link,
+        grids: Mapping[str, Grid],
+        places: Mapping[str, Place],
+        ranks: Ranks,
+        on_frame: OnFrame | None,
+    ) -> None:
+        self._consumer, self._link, self._grids, self._places = consumer, link, grids, places
+        self._ranks, self._on_frame, self._pacer = ranks, on_frame, Pacer(consumer.handle)
+        self._get = partial(patient_get, link, patient=consumer.inputs is not None)
+        self._writers: dict[str, InputWriter] = {}
+        self._due = {name: max(link.next_time(name), c.first) for name, c in link.couplings.items()}
+        self._ended: dict[str, int] = {}
+        self._shown: tuple[str, int] | None = None
+
+    def run(self) -> None:
+        for name, place in self._places.items():
+            self._persistently(name, partial(place.follow, self._link, self._due[name]))
+            self._post(name)
+        for name in self._places:
+            self._finish_stored(name)
+        try:
+            for name, t in in_turn(self._link, self._due):
+                try:
+                    self._archive(name, t)
+                    self._due[name] += self._link.couplings[name].input.every
+                except EndOfStream:
+                    self._end(name, t)
+                self._post(name)
+        finally:
+            for writer in self._writers.values():
+                writer.keep_totals()
+
+    def _archive(self, name: str, t: int) -> None:
+        """A long wait is spent outside the get, where the link can follow a failover."""
+        if not self._link.couplings[name].exists(t):
+            raise EndOfStream("it is past run.end")
+        writer = self._writer(name, t)
+        if not writer.shares.has_sources:
+            self._pacer.await_put(self._link.couplings[name], t)
+
+        def keep(frame: Frame) -> Frame:
+            if self._on_frame and self._shown != (name, t):
+                self._shown = name, t
+                self._on_frame(self._consumer.read(self._link, self._grids, name, t, frame))
+            if self._ranks.have_passed(name, t):
+                self._persistently(name, partial(writer.pass_over, t, frame))
+                return frame
+            self._persistently(name, partial(writer.write, t, frame))
+            if not self._await_file(name, t):
+                raise _Unread
+            return frame
+
+        while True:
+            with suppress(_Unread):
+                self._get(name, t, keep=keep)
+                return
+            self._await_ranks(name, t)
+
+    def _await_file(self, name: str, t: int) -> bool:
+        """For one round. Whether it is published."""
+        writer, began = self._writers[name], time.monotonic()
+        while (waited := time.monotonic() - began) < _ROUND:
+            self._persistently(name, partial(writer.publish, t))
+            if writer.is_published(t):
+                return True
+            signals.wait(time.sleep, max(_SHORTEST_PAUSE, waited / 10))
+        return False
+
+    def _await_ranks(self, name: str, t: int) -> None:
+        """Until the get is worth making again."""
+        writer, link, file = self._writers[name], self._link, self._places[name].file_of(t)
+        link.explain(f"it waits for the archiver's other ranks to write {file}")
+        try:
+            while True:
+                self._consumer.handle.raise_if_stopped()
+                self._places[name].check()
+                self._post(name)
+                self._ranks.look(link, name, t, writer.shares.writers)
+                if self._ranks.have_passed(name, t) or not writer.is_written(t):
+                    return
+                if self._await_file(name, t) or self._ranks.is_ousted:
+                    return
+        finally:
+            link.explain("")
+
+    def _writer(self, name: str, t: int) -> InputWriter:
+        """Only a get makes sure that the input is planned, and so tells who has sources."""
+
+        def look(frame: Frame) -> Frame:
+            raise _Unread(frame)
+
+        try:
+            if name not in self._writers:
+                self._get(name, t, keep=look)
+        except _Unread as unread:
+            link, grid = self._link, self._grids[self._link.couplings[name].input.grid]
+            shares = Shares(self._consumer, link, name, grid)
+            self._writers[name] = writer = InputWriter(self._places[name], link, grid, shares)
+            self._persistently(name, partial(writer.catch_up, t, *unread.args))
+            self._ranks.look(link, name, t, shares.writers)
+        return self._writers[name]
+
+    def _finish_stored(self, name: str) -> None:
+        """An earlier release wrote a read after its get, and may have been killed in between."""
+        link, coupling, t = self._link, self._link.couplings[name], self._due[name]
+        if self._places[name].stored.exist() and t > max(coupling.first, link.closed_at(name)):
+            with suppress(StepReleased, EndOfStream):
+                t -= coupling.input.every
+                with suppress(EndOfStream):  # It needs no other rank.
+                    self._writer(name, t)
+
+                def keep(frame: Frame) -> Frame:
+                    self._persistently(name, partial(self._writers[name].pass_over, t, frame))
+                    return frame
+
+                self._get(name, t, keep=keep)
+
+    def _end(self, name: str, t: int) -> None:
+        self._ended[name] = self._due.pop(name)
+        self._link.set_aside(name)
+        consumer, coupling = self._consumer, self._consumer.couplings[name]
         if consumer.own_rank == 0 and coupling.spans and not isinstance(coupling, MergedCoupling):
             with suppress(Timeout, RunStopped):
                 if why := unfinished(consumer.handle, consumer.run, coupling, t):
-                    log.warning(
-                        "%s: %s is not written. %s", coupling.key, writers[name].file_of(t), why
-                    )
+                    file = self._places[name].file_of(t)
+                    log.warning("%s: %s is not written. %s", coupling.key, file, why)
 
-    def joined(link: Link) -> None:
-        if link.run_id and consumer.inputs is None:
-            with suppress(RunStopped):
-                consumer.handle.declare_archiver(consumer.name)
-        if link.run_id:
-            _persistently(lives.begin, link, out)
-        if link.run_id and (consumer.inputs is None or lives.own):
-            _persistently(partial(note_folder, consumer.handle, link, out), link, out)
-        links.append(link)
-        for writer in writers.values():
-            _persistently(partial(writer.follow, link), link, out)
-        for name, writer in writers.items():
-            _persistently(partial(writer.withdraw, link), link, out)
-            if link.run_id and consumer.inputs is None and writer.cells:
-                folders[name] = earlier_folders(consumer.handle, link, name, out)
-            for folder in filter(has_shares, folders.get(name, [])):
-                with suppress(ConfigError):  # It has another run's files by now.
-                    old = new_writer[name](writer.cells, folder)
-                    _persistently(partial(old.withdraw, link), link, folder)
-                    handovers[name][folder] = Handover(old, partial(new_writer[name], out=out))
-            peers(name).has_withdrawn()
+    def _post(self, name: str) -> None:
+        self._places[name].check_run_folder()
+        post = partial(self._ranks.post, self._link, self._due | self._ended, self._ended)
+        self._persistently(name, post)
 
-    def released(name: str, t: int) -> None:
-        writers[name].require(t)
-
-    def writers_of(read: Read, shares: list[int], folder: Path) -> list[InputWriter]:
-        found = []
-        for rank in shares:
-            if rank == consumer.own_rank and folder == out:
-                found.append(writers[read.name])
-                continue
-            cells, is_others = consumer.share(read.grid, rank), rank != consumer.own_rank
-            found.append(new_writer[read.name](cells, folder, sourceless=is_others))
-            _persistently(partial(found[-1].follow, read.link, folder != out), read.link, folder)
-        return found
-
-    def store(writer: InputWriter, read: Read) -> None:
-        share = without_sources(read, writer.cells, read.time) if writer.sourceless else read
-        _persistently(partial(writer.store, share), read.link, writer.out)
-
-    def take(read: Read) -> None:
-        if on_frame:
-            on_frame(read)
-        if not len(read.cells):  # There may be more ranks than cells.
-            return
-        if read.name not in at_work:
-            shares = shares_written(read, consumer.spec.ranks, peers(read.name).sourceless)
-            at_work[read.name] = writers_of(read, shares, out)
-            if left := folders.get(read.name, []) if shares else []:
-                inherit = partial(writers[read.name].inherit_blanks, left, read.link.rewinds)
-                _persistently(inherit, read.link, out)
-            earlier[read.name] = {
-                each: EarlierFolder(partial(writers_of, read, shares, each), store)
-                for each in left
-                if each in handovers[read.name] and has_drafts(each)
-            }
-        is_elsewhere = [folder.finishes(read) for folder in earlier[read.name].values()]
-        if at_work[read.name] and not any(is_elsewhere):
-            for handover in handovers[read.name].values():
-                _persistently(partial(handover.copy, read), read.link, out)
-        for writer in at_work[read.name]:
-            store(writer, read)
-        is_owed = not (read.repeated or any(is_elsewhere) or is_first_of_a_copy(read.link, out))
-        if at_work[read.name] and is_owed:
-            owe = partial(writers[read.name].owe, read, folders.get(read.name, []))
-            _persistently(owe, read.link, out)
-
-    at_work: dict[str, list[InputWriter]] = {}
-    """For each input that has been read. This rank's own cells come first."""
-    folders: dict[str, list[Path]] = {}
-    """For each input, those of earlier jobs."""
-    earlier: dict[str, dict[Path, EarlierFolder]] = {}
-    handovers: dict[str, dict[Path, Handover]] = {name: {} for name in writers}
-    links: list[Link] = []
-    with (
-        consumer.handle.as_archiver(),
-        consumer.reads(
-            grids,
-            patient=consumer.inputs is not None,
-            leave_on=KeyboardInterrupt,
-            on_end=ended,
-            on_join=joined,
-            on_released=released,
-        ) as reads,
-    ):
-        try:
-            for read in reads:
-                take(read)
-        except RunStopped as error:  # The rest of the reads are for the ranks of its next job.
-            if not consumer.handle.stopped:
-                log.warning("%s", error)
-                return
-        for name, own in writers.items():
-            for writer in at_work.get(name, [own]):
-                _persistently(writer.close, links[0], out)
+    def _persistently(self, name: str, write: Callable[[], None]) -> None:
+        """Through a full disk, and through a move of the archive just then."""
+        link, out = self._link, self._places[name].out
+        who = f"{link.component} rank {link.rank}"
+        for _ in range(_MOST_MOVES + link.spec.ranks):  # Each that joins removes the drafts.
+            with suppress(FileNotFoundError):
+                return when_there_is_room(write, out, who, link.explain)
+        return when_there_is_room(write, out, who, link.explain)
 
 
 def _source_grids(
     grid_of: Callable[[str, str], Grid], couplings: Sequence[Coupling]
 ) -> Iterator[Grid]:
-    """All have the same cells. 0.3.0 took no more than those, and one input takes its source's."""
+    """All have the same cells. Stored runs may have only those, or the grid of one source."""
     yield (common := _common_source(grid_of, couplings))
     yield bare(common)
     yield from (grid_of(each.producer, each.output.grid) for each in couplings)
@@ -200,12 +240,3 @@ def _common_source(grid_of: Callable[[str, str], Grid], couplings: Sequence[Coup
         'not. Give each input a grid name of its own, as in grid = "sea", or choose one '
         "grid for all with --grid."
     )
-
-
-def _persistently(write: Callable[[], None], link: Link, out: Path) -> None:
-    """Through a full disk, and through a move of the archive just then."""
-    who = f"{link.component} rank {link.rank}"
-    for _ in range(_MOST_MOVES):
-        with suppress(FileNotFoundError):
-            return when_there_is_room(write, out, who, link.explain)
-    return when_there_is_room(write, out, who, link.explain)

@@ -1,7 +1,4 @@
-"""What one band of cells was given in each file, which users may since have compressed with loss.
-
-Or they have moved it away. Where there is no digest, the file's own values decide.
-"""
+"""A digest of each read that the monthly totals of one band have counted."""
 
 import os
 from contextlib import suppress
@@ -9,8 +6,7 @@ from pathlib import Path
 
 import xxhash
 
-from gridlink.apps.archive.series import Extents
-from gridlink.util.durable import write_whole
+from gridlink.apps.archive.drafts import Extents
 
 _SIZE = 8
 
@@ -26,22 +22,14 @@ class Digests:
             file.flush()
             os.fsync(file.fileno())
 
-    def has(self, number: int, extents: Extents) -> bool:
-        return self._noted(number) == _digest(extents)
-
-    def has_other(self, number: int, extents: Extents) -> bool:
-        return any(noted := self._noted(number)) and noted != _digest(extents)
+    def has(self, number: int, extents: Extents, unknown: bool) -> bool:
+        """Gives `unknown` for a read that was counted with other ranks."""
+        return noted == _digest(extents) if any(noted := self._noted(number)) else unknown
 
     def _noted(self, number: int) -> bytes:
         with suppress(FileNotFoundError), self._file.open("rb") as file:
             return os.pread(file.fileno(), _SIZE, number * _SIZE)
         return b""
-
-
-def forget_from(folder: Path, number: int) -> None:
-    """For every band, since a later job may have other ranks."""
-    for path in folder.glob("*.digests"):
-        write_whole(path, path.read_bytes()[: max(number, 0) * _SIZE], 0o666)
 
 
 def _digest(extents: Extents) -> bytes:

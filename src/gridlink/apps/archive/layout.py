@@ -8,10 +8,7 @@ memory. Every rank can then tell where its cells go without opening a file that 
 
 import math
 import struct
-from collections.abc import Collection, Iterable, Iterator
-from contextlib import suppress
-from functools import partial
-from pathlib import Path
+from collections.abc import Collection, Iterator
 from typing import Any
 
 import netCDF4
@@ -30,19 +27,15 @@ MOST_BYTES = (1 << 32) - 4
 _END_OF_TIME = struct.pack(">I4sII4sII", 4, b"axis", 2, 1, b"T", 6, 8)
 """In the header, the end of the first record variable's entry, up to its offset: its last
 attribute (axis, of type char, length 1, "T"), its type (double) and its size."""
-_MOST_HEADER = 1 << 20
 _METHODS = {"instant": "point", "mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
-_EDITABLE = {"standard_name", "long_name", "regridding"}
 _FRACTION = np.dtype(">f4")
 
 
 class Layout:
-    def __init__(
-        self, run: RunSpec, target: Target, cells: range, plain: Grid | None = None
-    ) -> None:
-        """Files on a `plain` grid go on with a series that 0.3.0 began, and have its variables."""
+    def __init__(self, run: RunSpec, target: Target, plain: Grid | None = None) -> None:
+        """Files on a `plain` grid go on with a series that was begun without fractions."""
         coupling = target.coupling
-        self._size = target.grid.size
+        self.size = target.grid.size
         self._bounded = coupling.reduced
         self._plain = plain
         self._dtypes = {
@@ -53,85 +46,29 @@ class Layout:
             name: read.sent(coupling.output).levels or 1
             for name, read in coupling.input.fields.items()
         }
-        self._make_opening = partial(_opening, run, target, plain)
-        opening = self._make_opening()
-        self._record_at = _record_at(opening)
-        self.form = self._form(self._record_at)
-        """The same for layouts that have each value at the same place."""
-        fraction = 0 if plain else _FRACTION.itemsize
-        planes = sum((t.itemsize + fraction) * self._levels[n] for n, t in self._dtypes.items())
-        self.length = self._record_at + (24 if self._bounded else 8) + planes * self._size
-        self._opening = self._with_one_record(opening) if 0 in cells else b""
+        opening = _opening(run, target, plain)
+        self.record_at = _record_at(opening)
+        self._opening = opening[:4] + struct.pack(">I", 1) + opening[8 : self.record_at]
 
-    def _form(self, record_at: int) -> str:
+    def form(self, record_at: int) -> str:
+        """The same for files that have each value at the same place."""
         shape = record_at, self._dtypes, sorted(self._levels.items())
         return xxhash.xxh3_64_hexdigest(repr(shape).encode())
 
     def opening(self) -> bytes:
         """All that comes before the record."""
-        return self._opening or self._with_one_record(self._make_opening())
-
-    def behind(
-        self, opening: bytes, form: str, extents: Iterable[tuple[int, bytes]]
-    ) -> list[tuple[int, bytes]] | None:
-        """The bytes for a file of another form, unless that has other variables."""
-        if self._form(len(opening)) != form:
-            return None
-        shift = len(opening) - self._record_at
-        return [(at + shift, content) if at else (0, opening) for at, content in extents]
-
-    def opening_in(self, path: Path, form: str) -> bytes | None:
-        """That of a file, if it has this form and these variables."""
-        with suppress(FileNotFoundError, ValueError, struct.error), path.open("rb") as file:
-            record_at = _record_at(start := file.read(_MOST_HEADER))
-            if self._form(record_at) == form:
-                opening = start[:record_at] + file.read(max(0, record_at - len(start)))
-                return opening if len(opening) == record_at else None
-        return None
-
-    def unlabelled(self, form: str) -> bytes | None:
-        """An opening that fits another form, whose own is lost. It lacks what may have differed."""
-        least = _record_at(self._make_opening(padding=0))
-        for padding in range(0, _MOST_HEADER, 4):
-            if self._form(least + padding) == form:
-                opening = self._make_opening(padding=padding)
-                return opening[:4] + struct.pack(">I", 1) + opening[8 : least + padding]
-        return None
-
-    def is_in(self, path: Path, frame: Frame, cells: range) -> bool:
-        """Whether a finished file has these values, though it may have been compressed since.
-
-        netCDF takes a failed read for damage, so a no counts only if the file can then be read.
-        """
-        if self._has(path, frame, cells):
-            return True
-        return path.is_file() and bool(path.read_bytes()) and self._has(path, frame, cells)
-
-    def _has(self, path: Path, frame: Frame, cells: range) -> bool:
-        with suppress(OSError, IndexError, ValueError), netCDF4.Dataset(path) as file:
-            for name, dtype in self._dtypes.items():
-                found = np.ma.filled(file[name][:], FILL).reshape(-1, self._size)
-                own = np.atleast_2d(frame[name].filled(FILL).astype(dtype))
-                if not np.array_equal(found[:, cells.start : cells.stop], own, equal_nan=True):
-                    return False
-            return True
-        return False
-
-    def _with_one_record(self, opening: bytes) -> bytes:
-        return opening[:4] + struct.pack(">I", 1) + opening[8 : self._record_at]
+        return self._opening
 
     def blank(self, names: Collection[str], cells: range) -> Iterator[tuple[int, bytes]]:
-        """The bytes that make these fields missing in any band, and that label them as now."""
-        if names and 0 in cells:
-            yield 0, self.opening()
-        at = self._record_at + (24 if self._bounded else 8)
+        """The bytes that make these fields missing in any band."""
+        at = self.record_at + (24 if self._bounded else 8)
         for name, dtype in self._dtypes.items():
             for kind, value in [(dtype, FILL), *([] if self._plain else [(_FRACTION, 0)])]:
                 for _ in range(self._levels[name]):
                     if name in names:
                         content = np.full(len(cells), value, kind).tobytes()
                         yield at + cells.start * kind.itemsize, content
-                    at += self._size * kind.itemsize
+                    at += self.size * kind.itemsize
 
     def extents(
         self, begin: int, end: int, frame: Frame, cells: range
@@ -140,15 +77,15 @@ class Layout:
         times = np.array([(begin + end) / 2, *([begin, end] if self._bounded else [])], ">f8")
         if 0 in cells:
             yield 0, self._opening
-            yield self._record_at, times.tobytes()
-        at = self._record_at + times.nbytes
+            yield self.record_at, times.tobytes()
+        at = self.record_at + times.nbytes
         for name, dtype in self._dtypes.items():
             variables = [frame[name].filled(FILL).astype(dtype)]
             if not self._plain:
                 variables.append(frame.fraction(name).astype(_FRACTION))
             for level in (level for each in variables for level in np.atleast_2d(each)):
                 yield at + cells.start * level.itemsize, level.tobytes()
-                at += self._size * level.itemsize
+                at += self.size * level.itemsize
 
 
 def _record_at(opening: bytes) -> int:
@@ -157,12 +94,10 @@ def _record_at(opening: bytes) -> int:
     return int(struct.unpack_from(">Q", opening, begin)[0])
 
 
-def _opening(run: RunSpec, target: Target, plain: Grid | None, padding: int | None = None) -> bytes:
+def _opening(run: RunSpec, target: Target, plain: Grid | None) -> bytes:
     """The whole of a file that has no record yet.
 
-    A run may gain `vectors` and `extensive` between two jobs, while a file is half written. So the
-    length of this must not depend on them. With `padding`, fields have none of the labels that an
-    edit can change, and the header has that many bytes more.
+    Its length does not depend on `extensive`, which a run with stored drafts may gain.
     """
     coupling = target.coupling
     parts = coupling.parts.values() if isinstance(coupling, MergedCoupling) else [coupling]
@@ -177,7 +112,7 @@ def _opening(run: RunSpec, target: Target, plain: Grid | None, padding: int | No
                 "Conventions": "CF-1.8",
                 "title": f"{source} of run {run.name}",
                 "source": f"{source}, put every {duration_text(coupling.output.every)}",
-                "history": "Written by gridlink archive" + " " * (shortened + (padding or 0)),
+                "history": "Written by gridlink archive" + " " * shortened,
             }
         )
         define_time(file, run, bounded=coupling.reduced)
@@ -193,8 +128,6 @@ def _opening(run: RunSpec, target: Target, plain: Grid | None, padding: int | No
                 (levels[axis_of(specs[name])], *dimensions) if specs[name].levels else dimensions
             )
             field = _define_field(file, coupling, name, across, names.get(name, {}))
-            for label in set(field.ncattrs()) & _EDITABLE if padding is not None else ():
-                field.delncattr(label)
             field.setncatts(ties)
             if not plain:
                 fraction = _define_fraction(file, coupling, field)

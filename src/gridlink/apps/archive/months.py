@@ -47,29 +47,40 @@ def _stored_bands(folder: Path) -> list[range]:
     return [range(int(name[1]), int(name[2])) for name in names if name]
 
 
-def take_back(folder: Path, end: int) -> None:
-    """Put the copies that reach to this time in the place of all totals that reach further."""
-    for file in folder.glob("*.totals"):
-        content = file.read_bytes()
-        with suppress(Exception), np.load(io.BytesIO(content)) as saved:  # A damaged one goes too.
-            if saved["reach"][1] <= end:
-                continue
-        file.unlink()
-    for copy in folder.glob("*.cut"):
-        band, reach, _ = copy.name.split(".")
-        if int(reach) == end:
-            write_whole(folder / f"{band}.totals", copy.read_bytes())
-        elif int(reach) > end:
-            copy.unlink()
+def take_back(folder: Path, end: int, cells: range | None = None) -> None:
+    """Put the copies that reach to this time in the place of the totals that reach further.
+
+    It is for the bands that have any of these `cells`, or for all. Ranks may do so side by side.
+    """
+    for band in _stored_bands(folder):
+        if cells and not (band.start < cells.stop and cells.start < band.stop):
+            continue
+        totals = folder / f"{band.start}-{band.stop}.totals"
+        for copy in folder.glob(f"{totals.stem}.*.cut"):
+            if int(copy.name.split(".")[1]) > end:
+                copy.unlink(missing_ok=True)
+        with suppress(FileNotFoundError):
+            if (copy := totals.with_suffix(f".{end}.cut")).exists():
+                write_whole(totals, copy.read_bytes())
+            elif not _ends_by(totals.read_bytes(), end):
+                totals.unlink()
     sync_folder(folder)
 
 
+def _ends_by(totals: bytes, end: int) -> bool:
+    with suppress(Exception), np.load(io.BytesIO(totals)) as saved:  # Damaged ones go too.
+        return bool(saved["reach"][1] <= end)
+    return False
+
+
 def drop_copies(run: RunSpec, folder: Path, at_cuts: Callable[[], Collection[int]]) -> None:
-    """Only those stay that reach to a cut, or past the last. The run is asked once some gather."""
+    """The latest stays, and those that reach to a cut or past the last. Some gather first."""
     copies = {file: int(file.name.split(".")[1]) for file in folder.glob("*.cut")}
-    if len(set(copies.values())) > run.keep_checkpoints + PENDING and (kept := at_cuts()):
+    if len(set(copies.values())) <= (run.keep_checkpoints + PENDING if cut_period(run) else 1):
+        return
+    if kept := at_cuts() if cut_period(run) else [max(copies.values())]:
         for file, reach in copies.items():
-            if reach < max(kept) and reach not in kept:
+            if reach < min(max(kept), max(copies.values())) and reach not in kept:
                 file.unlink(missing_ok=True)
 
 
@@ -155,7 +166,7 @@ class Month:
                     fields = enumerate(map(str, names))
                     # numpy gives bytes, not an error, for a member that has been emptied.
                     totals = {name: saved[f"arr_{k}"].view(np.float64) for k, name in fields}
-                    # 0.3.0 kept no fractions apart from the weights.
+                    # Stored totals may have no fractions apart from the weights.
                     self._totals = {
                         name: all_[[0, 1, -1], ..., own] for name, all_ in totals.items()
                     }
@@ -221,7 +232,7 @@ class Month:
             totals[name] = self._share(frame, name) + before.get(name, 0)
         meant = self._meaning.name if self._meaning else ""
         counted = quantities(self._read)
-        if self._reach and cut_period(self._run):
+        if self._reach:
             self._keep_copy(self._reach)
         self._save((first, end), totals, meant, counted)
         self._reach, self._totals, self._is_saved = (first, end), totals, True

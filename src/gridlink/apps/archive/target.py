@@ -129,7 +129,7 @@ class Target:
 
 
 def bare(grid: Grid) -> Grid:
-    """Only the cells and the mask, which is all that 0.3.0 took of a source's grid."""
+    """Only the cells and the mask, which is all that a stored archiver may have joined with."""
     if grid.is_rectilinear:
         return same_edges(grid.lon, grid.lat, grid.mask)
     lon, lat = (corners.reshape(*grid.shape, -1) for corners in (grid.lon, grid.lat))

@@ -6,10 +6,7 @@ the archive ends. The other then finds a read there that it has not made, and is
 makes its entry before it looks at the others, so of two that come at once, one sees the other.
 """
 
-from collections.abc import Collection, Iterator
 from contextlib import suppress
-from itertools import pairwise, starmap
-from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -42,8 +39,8 @@ class Writers:
         self._made: int | None = None
         """The last read that the run had made before this life of the rank."""
         self.run, self.history = "", 0
-        self.ancestors: Collection[str] = ()
-        """Runs whose files were copied with this one, so that all of them are of its own past."""
+        self.is_heir = False
+        """Whether the files were copied with this run, so that all of them are its own."""
 
     def strangers(self) -> list[Entry]:
         """Those that write other content."""
@@ -54,28 +51,12 @@ class Writers:
             (self._folder / entry.name).unlink(missing_ok=True)
 
     def heeded(self) -> int:
-        """The history of the oldest files. Those of 0.3.0 have no entry."""
+        """The history of the oldest files."""
         return min((entry.history for entry in self._entries()), default=0)
 
     def is_abandoned(self) -> bool:
         """Whether the files have heeded a rewind of this run that this rank does not know of."""
         return any(e.history > self.history and e.run == self.run for e in self._entries())
-
-    def bands(self) -> Iterator[tuple[range, float, bool]]:
-        """These cells, cut where earlier ranks' were.
-
-        Each has the last read begun for it, and whether it was then written as without sources.
-        """
-        entries, cells = self._sharing(), self._cells
-        edges = {edge for entry in entries for edge in (entry.start, entry.stop) if edge in cells}
-        for band in starmap(range, pairwise(sorted(edges | {cells.start, cells.stop}))):
-            begun = ((e.time, e.run == _BLANK) for e in entries if e.start <= band.start < e.stop)
-            last, was_blank = max(begun, default=(-inf, False))
-            yield band, last, was_blank
-
-    def last_begun(self) -> int | None:
-        """The last read that any rank has begun to write for these cells."""
-        return max((entry.time for entry in self._sharing()), default=None)
 
     def refuse(self, run: str) -> None:
         """For good: its next life would take the read for one that it has written already."""
@@ -113,7 +94,7 @@ class Writers:
         if self.is_refused(run) or self.strangers():
             return False
         before = self._sharing()
-        resumed = any(other.run == run or other.run in self.ancestors for other in before)
+        resumed = any(other.run == run for other in before)
         if self._agree(before, run, resumed):
             self._make(entry)
             if self._agree(self._sharing(), run, resumed) and not self.strangers():
@@ -122,13 +103,6 @@ class Writers:
             self.forget([entry])
         self.refuse(run)
         return False
-
-    def enter_blank(self, t: int) -> None:
-        """For cells without sources. The rank's own cells tell whether its run may write."""
-        entry = Entry(self._content, _BLANK, self._cells.start, self._cells.stop, t, self.history)
-        before = self._sharing()
-        self._make(entry)
-        self._forget_passed(before, entry)
 
     def _make(self, entry: Entry) -> None:
         make_folder(self._folder)
@@ -143,9 +117,9 @@ class Writers:
         """Whether other runs have written only this one's past, and it is not itself far ahead."""
         assert self._made is not None
         others = [e for e in entries if e.run not in (run, _BLANK)]
-        is_past = all(e.time <= self._made or e.run in self.ancestors for e in others)
+        is_past = all(e.time <= self._made for e in others)
         reach = max((e.time for e in others), default=self._made)
-        return is_past and (resumed or reach >= self._made - self._every)
+        return self.is_heir or (is_past and (resumed or reach >= self._made - self._every))
 
     def _sharing(self) -> list[Entry]:
         """Those that have written any of these cells."""

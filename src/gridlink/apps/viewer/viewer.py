@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 
-from gridlink import Grid, Link
+from gridlink import Grid
 from gridlink.apps import guests
 from gridlink.apps.consumer import Consumer, Defaults, OnFrame, Read
 from gridlink.apps.monitor.overview import Finding
@@ -95,13 +95,10 @@ class _Reader:
         if guest:
             consumer, grids = _with_grids_named_by_content(consumer, grids)
         edition = self._site.present(consumer, grids)
-
-        def joined(link: Link) -> None:
+        with consumer.joined(grids, leave_on=BaseException) as link:
             edition.follow(link.rewinds)
             self.joined, self._site.halt = True, None
-
-        with consumer.reads(grids, patient=True, leave_on=BaseException, on_join=joined) as reads:
-            for read in reads:
+            for read in consumer.reads(link, grids):
                 if self._on_frame:
                     self._on_frame(read)
                 if read.frame.keys() == consumer.couplings[read.name].input.fields.keys():

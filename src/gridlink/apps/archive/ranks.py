@@ -1,0 +1,104 @@
+"""What the archiver's ranks know of each other, so that none waits for a file in vain.
+
+They may begin at different reads, as when one was killed just after a file appeared. And a stream
+may end for only some of them. So each posts its position. A position counts only once its rank has
+joined this job, and a rank removes its last one before it joins.
+"""
+
+import os
+import time
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from gridlink import Link
+from gridlink.apps.consumer import Consumer
+from gridlink.apps.polling import IN_BACKGROUND, interval
+from gridlink.errors import EndOfStream, PeerLost, PeerStalled, Timeout
+from gridlink.status import RankStatus
+from gridlink.util.durable import make_folder
+
+
+class _Position(msgspec.Struct):
+    unread: dict[str, int] = {}
+    ended: set[str] = set()
+
+
+class Ranks:
+    def __init__(self, consumer: Consumer, folder: Path) -> None:
+        self._consumer, self._folder = consumer, folder
+        self._passed: dict[str, int] = {}
+        self._away_since: dict[tuple[int, int, str], float] = {}
+        self._asked = time.monotonic()
+        self.is_ousted = False
+        """Whether the run seems to count this process no more. A get would say why."""
+        for file in folder.glob(f"*.{consumer.name}.{consumer.own_rank}"):
+            file.unlink(missing_ok=True)
+
+    def post(self, link: Link, unread: Mapping[str, int], ended: Collection[str]) -> None:
+        if not self._folder.exists():
+            make_folder(self._folder)
+        position = _Position(dict(unread), set(ended))
+        self._file(link, link.rank).write_bytes(msgspec.json.encode(position))
+
+    def have_passed(self, name: str, t: int) -> bool:
+        """Whether `look` has found a rank that will never write this read."""
+        return t < self._passed.get(name, 0)
+
+    def look(self, link: Link, name: str, t: int, awaited: Collection[int]) -> None:
+        """Raises if the wait for these ranks cannot end in this job."""
+
+        def positions() -> dict[int, _Position]:
+            return {rank: self._position(link, rank) for rank in awaited if rank != link.rank}
+
+        run = self._consumer.run
+        is_due = time.monotonic() - self._asked > max(run.lost / 4, interval(run, IN_BACKGROUND))
+        if is_due or any(
+            p.unread.get(name, 0) > t or name in p.ended for p in positions().values()
+        ):
+            with suppress(Timeout):
+                statuses = self._statuses(link)  # First, or a position could be an earlier job's.
+                own = statuses[link.rank]
+                self.is_ousted = (own.pid, own.state) != (os.getpid(), "running")
+                self._heed(name, t, [(statuses[rank], each) for rank, each in positions().items()])
+
+    def _heed(self, name: str, t: int, others: list[tuple[RankStatus, _Position]]) -> None:
+        joined = [(rank, each) for rank, each in others if rank.state not in ("absent", "lost")]
+        self._passed[name] = max((each.unread.get(name, 0) for _, each in joined), default=0)
+        if self.have_passed(name, t):
+            return
+        for rank, position in joined:
+            if name in position.ended or rank.state == "closed":
+                raise EndOfStream(f"it has ended for rank {rank.rank}.")
+        if self._consumer.inputs is None:  # A guest's rank may be started again at leisure.
+            self._refuse_to_outwait([rank for rank, _ in others])
+
+    def _refuse_to_outwait(self, others: list[RankStatus]) -> None:
+        run, now = self._consumer.run, time.monotonic()
+        keys = [(rank.rank, rank.life, rank.state) for rank in others]
+        self._away_since = {key: self._away_since.get(key, now) for key in keys}
+        for rank, since in zip(others, self._away_since.values(), strict=True):
+            who = f"its file waits for {rank.component} rank {rank.rank}, which"
+            if rank.state == "lost" and now - since > run.lost:
+                raise PeerLost(f"{who} is lost. Start it again.", rank.component, rank.rank)
+            if rank.state == "absent" and now - since > run.stalled:
+                raise PeerStalled(f"{who} has not joined. Start it.", rank.component, rank.rank)
+
+    def _statuses(self, link: Link) -> dict[int, RankStatus]:
+        """A replay has no brokers to ask. A guest that has left has no ranks."""
+        self._asked, component = time.monotonic(), link.component
+        unlisted = RankStatus(component=component, rank=0)
+        unlisted.state = "closed" if link.run_id else "running"
+        listed = self._consumer.handle.status().ranks if link.run_id else []
+        found = {rank.rank: rank for rank in listed if rank.component == component}
+        return dict.fromkeys(range(link.spec.ranks), unlisted) | found
+
+    def _position(self, link: Link, rank: int) -> _Position:
+        with suppress(FileNotFoundError, msgspec.DecodeError):  # It is being written.
+            return msgspec.json.decode(self._file(link, rank).read_bytes(), type=_Position)
+        return _Position()
+
+    def _file(self, link: Link, rank: int) -> Path:
+        return self._folder / f"{link.run_id}-{len(link.rewinds)}.{link.component}.{rank}"
