@@ -85,8 +85,8 @@ class Meaning:
         components = sorted(set().union(*self._coupling.vectors[len(read.vectors) :]))
         first = (read.original or read).fields
         gains = tuple([n for n in names if n in first] for names in (totals, components))
-        by_0_4 = hashlib.sha256(repr(gains).encode()).hexdigest()[:8] if any(gains) else ""
-        vouched = first if name == by_0_4 else {}  # That name says nothing of an added field.
+        of_gains = hashlib.sha256(repr(gains).encode()).hexdigest()[:8] if any(gains) else ""
+        vouched = first if name == of_gains else {}  # A stored name that knows no added field.
         plain = {field: _Kind() for field in totals + components if field not in vouched}
         return dict.fromkeys(self._kinds, plain)
 
