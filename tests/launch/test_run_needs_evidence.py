@@ -14,6 +14,7 @@ from gridlink.wire.folder import RunFolder
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.launch.runs import EVERY_STEP, MODEL, STEPS, coupled, free_seeds, reads, start_machine
 from tests.launch.test_run import held_at, supervise
+from tests.visible_writes import VISIBLE_WRITES
 
 LAGGING = f"""
 timeouts.lost = "8s"
@@ -95,7 +96,7 @@ def lingering(start_run, tmp_path):
     """The viewer's process stays after its close. Disks fail while there is a file `failing`."""
     linger = f"viewer {STEPS} && touch viewer.held && while [ -e viewer.held ]; do sleep 0.1; done"
     run = start_run(LAGGING.replace(f"viewer {STEPS}", linger), up=False)
-    (tmp_path / "sitecustomize.py").write_text(FAILS_TO_WRITE)
+    (tmp_path / "sitecustomize.py").write_text(VISIBLE_WRITES + FAILS_TO_WRITE)
     run.start = partial(run.start, env={"PYTHONPATH": str(tmp_path)})
     return run
 

@@ -17,6 +17,7 @@ from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.runs.mishaps import cut_power, stored
 from tests.runs.stories import Pending, exchange, model, pair, put, read, values
 from tests.runs.test_replays_after_a_power_cut import put_other_values
+from tests.visible_writes import VISIBLE_WRITES
 
 _FAULTS = """
 import errno, os, time
@@ -49,7 +50,7 @@ def begin(story, tmp_path, monkeypatch):
     """Gives the run, the ocean and the air, which are one step past a checkpoint."""
 
     def start(more="", checkpoint=True, **settings):
-        (tmp_path / "sitecustomize.py").write_text(_FAULTS)
+        (tmp_path / "sitecustomize.py").write_text(VISIBLE_WRITES + _FAULTS)
         monkeypatch.setenv("PYTHONPATH", str(tmp_path))
         settings["checkpoint_every"] = 20 if checkpoint else 100
         run = story(more + pair(settings, max_behind=20), brokers=4)
@@ -169,7 +170,7 @@ def test_a_long_run_goes_on_beside_stuck_disks(begin, holders):
 
 
 def test_a_put_that_waits_for_the_disks_is_no_part_of_a_deadlock(story, tmp_path, monkeypatch):
-    (tmp_path / "sitecustomize.py").write_text(_FAULTS)
+    (tmp_path / "sitecustomize.py").write_text(VISIBLE_WRITES + _FAULTS)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     text = model("ocean", puts=True, reads={"air": {}}) + model(
         "air", puts=True, reads={"ocean": {}}
@@ -257,7 +258,7 @@ def test_so_it_is_if_the_next_holder_has_the_newest_copy_and_a_disk_is_lost(
 
 
 def test_puts_go_on_when_every_disk_is_full(story, tmp_path, monkeypatch):
-    (tmp_path / "sitecustomize.py").write_text(_FAULTS)
+    (tmp_path / "sitecustomize.py").write_text(VISIBLE_WRITES + _FAULTS)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     spoil(run := story(pair(max_behind=20)), "full", *EVERY_BROKER)
     exchange(run.link("ocean"), run.link("air"), *range(0, 2000, 10))

@@ -20,6 +20,7 @@ from gridlink.wire.folder import RunManifest
 from tests.harness import gridlink_command, wait_until
 from tests.launch.runs import EVERY_STEP, coupled, reads
 from tests.runs.stories import pair, put, read
+from tests.visible_writes import VISIBLE_WRITES
 
 STALE = OSError(errno.ESTALE, "Stale file handle")
 _FAILS = """
@@ -47,7 +48,9 @@ os.pwritev, os.stat, os.statvfs, os.listdir, os.open, io.open, builtins.open = m
 @pytest.fixture(params=["ESTALE", "EIO"])
 def outage(request, tmp_path, monkeypatch):
     """A call of this fails the next 300 requests of the run's processes, if they live so long."""
-    (tmp_path / "sitecustomize.py").write_text(_FAILS.format(getattr(errno, request.param)))
+    (tmp_path / "sitecustomize.py").write_text(
+        VISIBLE_WRITES + _FAILS.format(getattr(errno, request.param))
+    )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
 
     def fail(is_alive):

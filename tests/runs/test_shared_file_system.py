@@ -8,6 +8,7 @@ import gridlink
 from gridlink.client import admin
 from tests.harness import PATIENCE, wait_until
 from tests.runs.stories import Pending, exchange, pair, put, read, table
+from tests.visible_writes import VISIBLE_WRITES
 
 _FAULTS = """
 import errno, os, shutil, time
@@ -37,7 +38,7 @@ def begin(story, tmp_path, monkeypatch):
     """The ocean has a checkpoint, so its shard cannot move without a write."""
 
     def start(fault, durability="memory", **timeouts):
-        (tmp_path / "sitecustomize.py").write_text(_FAULTS)
+        (tmp_path / "sitecustomize.py").write_text(VISIBLE_WRITES + _FAULTS)
         monkeypatch.setenv("PYTHONPATH", str(tmp_path))
         text = table("timeouts", lost=4, **timeouts) + pair({"checkpoint_every": 20}, max_behind=20)
         run = story(table("storage", durability=durability) + text, brokers=5)

@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from math import inf
 
-from tests.simulator import nemesis, sickness, together, variety
+from tests.simulator import nemesis, sickness, together, tracing, variety
 from tests.simulator.clock import Breach
 
 KINDS = {
@@ -19,8 +19,17 @@ KINDS = {
     "dense": "more ranks, with cells dealt in turn",
     "sick": "slow links, stuck disks and so on",
     "together": "the models are inexact, and recover together",
+    "traced": "the holders write digests, and native threads are late",
 }
-MIX = [(), (), ("together",), *[("varied",)] * 4, ("sick",), ("sick",), ("varied", "dense")]
+MIX = [
+    (),
+    (),
+    ("together",),
+    *[("varied",)] * 3,
+    ("traced",),
+    *[("sick",)] * 2,
+    ("varied", "dense"),
+]
 """By a seed's last digit."""
 CPU_SECONDS = 600
 """For one seed, which usually takes one."""
@@ -34,6 +43,7 @@ def kinds_of(options, seed):
 def simulate(kinds, seed, trace=None):
     source = sickness if "sick" in kinds else variety if "varied" in kinds else nemesis
     source = together if "together" in kinds else source
+    source = tracing if "traced" in kinds else source
     return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 
 

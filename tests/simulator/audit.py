@@ -22,6 +22,7 @@ def copies(lives, component, rank, time):
             (member := state.member(component, rank)) and member.streams[OUTPUT].next > time
             for state in _states(broker)
         )
+        or (component, rank, time) in broker.landed
         or (component, rank, time) in (commits(broker) if broker.alive else broker.had)
         for broker in lives
     )

@@ -8,6 +8,7 @@ from gridlink.broker import epoch
 from gridlink.broker.exchange import read_server
 from gridlink.broker.node import Node
 from gridlink.broker.replication import state_transfer
+from gridlink.broker.storage import digest_log
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.client import direct
 from gridlink.client.getting import ahead
@@ -20,11 +21,13 @@ from gridlink.wire.body import Body
 from gridlink.wire.folder import BrokerInfo, local_address
 from gridlink.wire.identity import Identity
 from gridlink.wire.inbox import Inbox
+from gridlink.wire.lines import Lines
 from gridlink.wire.messages import Bundle
 from gridlink.wire.segment import Segment
 from gridlink.wire.sockets import SILENCE
 from tests.simulator import audit
 from tests.simulator.clock import Process
+from tests.simulator.lines import LineThread, WriterThread
 from tests.simulator.memory import Memory
 
 _SECONDS = {"turn": 0.0005, "compute": 0.004, "plan": 0.03, "disk": 0.02, "store": 0.01}
@@ -37,6 +40,7 @@ def thresholds(scenario):
     """Lowered, they send a tiny run down the paths that large ones take."""
     with ExitStack() as stack:
         stack.enter_context(patch.object(ahead, "pays", lambda _: scenario.builds_ahead))
+        stack.enter_context(patch.multiple(digest_log, FEWEST_BLOCKS=4, MOST_BLOCKS=8))
         if scenario.as_if_large:
             stack.enter_context(patch.object(state_transfer, "WINDOW", 200))
             stack.enter_context(patch.multiple(epoch, ALONE=0, SHARED=0))
@@ -59,7 +63,9 @@ class Broker(Process):
         self.disk = disk
         self.leaving = False
         self.exited = lambda: None
-        self._writes = {}
+        self._writes, self._writers, self.lines = {}, {}, Lines()
+        self.late_readers, self.landed = {}, set()
+        """The lines with bytes that wait for their threads, and the puts that wait for a turn."""
         life = self._random.getrandbits(62)
         port = name if world.scenario.fixed_ports else self.pid
         where = {"address": f"{machine}:{port}", "machine": machine, "host": machine}
@@ -70,8 +76,45 @@ class Broker(Process):
         for address in (self.card.address, local_address(life)):
             world.network.listeners[address] = self, "", partial(Peer, self)
         self.inbox = Inbox(Memory())
-        self.node = Node(self, world.scenario.run, self.card, disk, store, marks=disk.marks)
+        run, digests = world.scenario.run, disk.digests if world.scenario.traces else None
+        self.node = Node(self, run, self.card, disk, store, digests=digests, marks=disk.marks)
         world.folder.post(self.card)
+
+    def later(self, delay, action):
+        self.natively(delay, partial(self.turn, action))
+
+    def natively(self, delay, step):
+        """A step of a native thread is no turn, so Python takes nothing in."""
+        self.clock.later(delay, step, self)
+
+    def turn(self, action=lambda: None):
+        self.lines.take_in()
+        self.landed.clear()
+        for reader in list(self.late_readers):  # They run on during a turn.
+            reader.read()
+        action()
+        self.rouse()
+
+    def rouse(self):
+        for thread in self._writers.values():
+            thread.rouse()
+        if self.lines.queue.rung:
+            self.natively(0, self.turn)
+
+    def run_writer(self, writer):
+        current = {r._digests.writer for r in self.node.replicas.values() if r._digests}
+        self._writers = {w: each for w, each in self._writers.items() if w in current or w.began}
+        self._writers.setdefault(writer, WriterThread(self, writer))
+
+    def write_natively(self, job, done):
+        def run():
+            if self.disk.stuck:
+                return self.natively(0.1, run)
+            del self._writes[job]
+            self.natively(self._takes("disk"), partial(done, job()))
+
+        self._writes[job] = None
+        self.natively(self._takes("disk"), run)
 
     def work(self, pool, job, done, failed):
         def run():
@@ -135,7 +178,14 @@ class Peer:
         self.closed = False
         self.segment = None if memory is None else Segment(memory)
         self.silent_for = 0.0
+        self._line = None
         end.arrived = partial(broker.later, 0, self._read)
+
+    def lend(self, taken, writer, to_writer=False):
+        if self._line or self.closed or self._end.inbox:
+            return None
+        self._line = LineThread(self._broker, self, self._end, taken, writer).line
+        return self._line
 
     def send(self, message, body=None):
         if not self.closed:
@@ -156,14 +206,17 @@ class Peer:
 
     def close(self):
         if not self.closed:
+            if self._line:
+                self._line.retire()
             self.closed, self.segment = True, None
             self._end.hang_up(abruptly=True)
             self._broker.later(0, partial(self._broker.node.closed, self))
 
     def _read(self):
-        if self.closed or not self._end.inbox:
-            return
-        message, body = self._end.read()
+        if self._end.inbox and not self.closed:
+            self.deliver(*self._end.read())
+
+    def deliver(self, message, body):
         if message is None:
             self.silent_for = SILENCE if self._end.timed_out else 0.0
             self.close()

@@ -1,6 +1,7 @@
 """A broker's disk, the metadata store and the run folder, in memory."""
 
 import errno
+from functools import cached_property
 from types import SimpleNamespace
 
 import numpy as np
@@ -37,6 +38,10 @@ class Disk:
         """Whether half of its calls fail, as while a file server restarts."""
         self.room = 1 << 40
         self._removed = {}
+
+    @cached_property
+    def digests(self):
+        return _Beside(self)
 
     def files(self):
         found = {}
@@ -76,6 +81,9 @@ class Disk:
             raise FileNotFoundError(errno.ENOENT, "No such file")
         return np.frombuffer(self.content[shard, number][offset : offset + size], np.uint8)
 
+    def synced(self, shard, number):
+        return -1, f"{shard} {number}".encode()
+
     def uncache(self, shard, number):
         pass
 
@@ -101,6 +109,8 @@ class Disk:
         self.content, self._removed = self._removed | self.content, {}
 
     def become(self, state):
+        if "digests" in vars(self):
+            self.digests.become(state)
         if state == "corrupt":
             for name, content in self.content.items():
                 if content and self._random.random() < 0.6:
@@ -110,6 +120,19 @@ class Disk:
                     self.content[name] = bytes(damaged)
         elif state != "good":
             self.content, self._removed = dict(self.earlier) if state == "old" else {}, {}
+
+
+class _Beside(Disk):
+    """Files of another kind, on the same disk."""
+
+    block = 64
+    full = property(lambda self: self._disk.full, lambda *_: None)
+    flaky = property(lambda self: self._disk.flaky, lambda *_: None)
+    tearing = property(lambda self: self._disk.tearing, lambda *_: None)
+
+    def __init__(self, disk):
+        super().__init__(disk._random)
+        self._disk = disk
 
 
 class Store:

@@ -96,7 +96,8 @@ def _keep_earlier_lives(real, sessions, peer, attach):
 
 @around(FarHolder, "_member")
 def _take_calls_of_any_life(real, far, session):
-    return far._state.member(session.component, session.rank)
+    session.member = far._state.member(session.component, session.rank)
+    return session.member
 
 
 @around(NearHolder, "attached")

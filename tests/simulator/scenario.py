@@ -75,6 +75,8 @@ class Scenario:
     fixed_ports: bool = False
     builds_ahead: bool = False
     as_if_large: bool = False
+    traces: bool = False
+    """Whether the holders write digests, and their native threads are late at times."""
     hiccups: float = 0.0
     window: int = 1000
     differing: bool = False

@@ -88,7 +88,7 @@ def ranks_write_slots_while_a_lagging_consumer_still_needs_their_pieces(world):
 @case(
     one_way(archive={"every": 12}, steps=26),
     mutations.copy_steps_without_their_total,
-    "^exception: ValueError",
+    "^(wrong|exception: ValueError)",  # The second, if no piece of the window is left to fold.
 )
 def both_holders_are_replaced_in_mid_window_and_the_steps_are_replayed(world):
     world.start()

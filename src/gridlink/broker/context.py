@@ -29,6 +29,7 @@ class Context:
         self.me = me
         self.cores = cores
         self.memory = MemoryBudget(view.spec.memory)
+        env.lines.room = lambda: self.memory.budget - self.memory.used
         self.coordinator: Peer | None = None
         self.standing: dict[str, Message] = {}
         """What every new coordinator is told again."""

@@ -20,6 +20,7 @@ import psutil
 from gridlink.broker.net.body_readers import BodyReaders
 from gridlink.broker.net.connection import Connection
 from gridlink.broker.net.failed_dial import FailedDial
+from gridlink.broker.net.line_threads import LineThreads
 from gridlink.broker.net.poller import Poller
 from gridlink.broker.node import Node
 from gridlink.broker.storage.ack_mark import MarkFiles
@@ -34,6 +35,7 @@ from gridlink.wire.env import Peer, Pool
 from gridlink.wire.folder import FORMAT, BrokerInfo, RunFolder, local_address, slurm_job
 from gridlink.wire.identity import Identity
 from gridlink.wire.inbox import Inbox
+from gridlink.wire.lines import Writer
 from gridlink.wire.messages import PROTOCOL, Hello, Message
 from gridlink.wire.records import RunRecord
 from gridlink.wire.shared_memory import SharedMemory
@@ -154,6 +156,8 @@ class Server:
         cores = min(16, len(os.sched_getaffinity(0)))
         self.poller = Poller(min(cores, int(card.cores)) if card.cores >= 2 else 0)
         self.readers = BodyReaders(self.poller)
+        self.line_threads = LineThreads(self.poller)
+        self.lines = self.line_threads.lines
         self.inbox = Inbox(SharedMemory.create())
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
@@ -249,6 +253,9 @@ class Server:
             self.poller.soon(run)
         else:
             self._pools[pool].submit(run)
+
+    def run_writer(self, writer: Writer) -> None:
+        self.line_threads.run(writer)
 
     def redeliver(self, peer: Any, message: Message, body: Body | None) -> None:
         try:

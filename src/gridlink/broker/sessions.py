@@ -9,6 +9,7 @@ from gridlink.broker.state.rank_state import RankState
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Peer
+from gridlink.wire.lines import Line
 from gridlink.wire.records import FENCED
 from gridlink.wire.report import Failure
 from gridlink.wire.segment import Segment
@@ -74,6 +75,9 @@ class RankSession:
     member: RankState | None = None
     """The rank's state, once this is known to be its present life."""
     segment: Segment | None = None
+    line: Line | None = None
+    offers: Peer | None = None
+    """Native threads serve the one at the far holder, and the other at the near one."""
     ended: float | None = None
     lifeline: Peer | None = None
     vouched: bool = False
@@ -186,7 +190,11 @@ class RankSession:
 
     def retire(self) -> None:
         """No more calls of this attachment are served."""
-        self.waiting = self.member = self.segment = None
+        if self.line:
+            self.line.retire()
+        if self.offers:
+            self.offers.close()
+        self.waiting = self.member = self.segment = self.line = self.offers = None
         self.asked.clear()
 
 

@@ -1,7 +1,4 @@
-/* Frames on a socket, which every message of every step passes through twice.
- *
- *     the message's length | the body's length | the body's digest | the message | the body
- */
+/* Frames on a socket, which every message of every step passes through twice. */
 #include "../regrid/memory.h"
 
 #include <poll.h>
@@ -12,14 +9,9 @@
 #include <sys/socket.h>
 
 #include "../regrid/digest.h"
+#include "frame.h"
 
 enum { BRIEF = 64 << 10, SPARES = 3 };
-
-typedef struct __attribute__((packed)) {
-    uint32_t length;
-    uint64_t size;
-    char digest[DIGEST];
-} Header;
 
 static PyObject *Refused;
 
@@ -101,6 +93,8 @@ static PyTypeObject FramesType = {
                                   {"landing", T_OBJECT, offsetof(Frames, landing), 0},
                                   {"patience", T_INT, offsetof(Frames, patience), 0},
                                   {"readers", T_INT, offsetof(Frames, readers), 0},
+                                  {"held", T_PYSSIZET, offsetof(Frames, held_size), READONLY},
+                                  {"lacking", T_PYSSIZET, offsetof(Frames, lacking), READONLY},
                                   {"lent", T_INT, offsetof(Frames, lent), READONLY},
                                   {NULL}},
 };

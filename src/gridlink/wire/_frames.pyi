@@ -50,6 +50,14 @@ class Frames:
     @property
     def gate(self) -> Callable[[Any], None] | None: ...
     @property
+    def held(self) -> int:
+        """The bytes that have come of a message that is not whole."""
+
+    @property
+    def lacking(self) -> int:
+        """Those that have yet to come of a body."""
+
+    @property
     def lent(self) -> int: ...
     @property
     def unsent(self) -> list[Any]: ...

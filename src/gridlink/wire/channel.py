@@ -49,6 +49,10 @@ class Channel(Frames):
             return self.receive()
         return self.receive(self._read_with_file)
 
+    def is_between_frames(self) -> bool:
+        """Whether the socket's next bytes begin a frame, so that another reader could take over."""
+        return not (self.held or self.lacking)
+
     def give_up_sending(self) -> None:
         """Nothing may follow half a frame. Reading finds the end, after the other's last words."""
         self.unsent.clear()

@@ -1,8 +1,6 @@
 /* From a socket's bytes to messages and checked bodies. */
 
 #define MAX_HELLO (1L << 10)
-#define MAX_MESSAGE (64L << 20)
-#define MAX_BODY (16L << 30)
 enum { FIRST_READ = 32 << 10, BOUNCE = 128 << 10, MOST_PAUSES = 16 };
 
 static bool refuse(const char *why) {
@@ -90,16 +88,6 @@ static bool check_body(Frames *self, PyObject *found) {
     return sound ? complete(self, found) : refuse("a body does not match its digest");
 }
 
-/* On a real network a body comes in many parts, and waking for each costs more than reading it.
- * Before Linux 4.18, a socket that waits for more than its window would never be readable. */
-static void await_rest(Frames *self) {
-    int awaited = 0, error = errno;
-    if (self->lacking) getsockopt(self->descriptor, SOL_SOCKET, SO_RCVBUF, &awaited, &(socklen_t){sizeof awaited});
-    awaited = Py_MIN(self->lacking, (size_t)awaited / 4);
-    if (awaited != self->awaited) setsockopt(self->descriptor, SOL_SOCKET, SO_RCVLOWAT, &awaited, sizeof awaited);
-    self->awaited = awaited, errno = error;
-}
-
 /* Reads until the body is whole or its sender pauses, and gives the last result of `recv`.
  * A cold body passes through a buffer that stays in cache, so that its own memory is only written. */
 static Py_ssize_t drain(Frames *self) {
@@ -112,7 +100,7 @@ static Py_ssize_t drain(Frames *self) {
         Py_ssize_t count = recv(self->descriptor, into, room, MSG_DONTWAIT);
         if (count > 0) absorb(self, into, count);
         if (count > 0 && self->lacking) continue;
-        await_rest(self);
+        await_rest(self->descriptor, self->lacking, &self->awaited);
         if (count < 0 && errno == EAGAIN && pauses-- && poll(&socket, 1, self->patience) > 0) continue;
         return count < 0 && errno == EINTR ? (errno = EAGAIN, count) : count;
     }
@@ -157,7 +145,6 @@ static bool admit(Frames *self) {
 
 /* Takes the frames whose messages are whole. Returns the bytes used, or -1. */
 static Py_ssize_t split(Frames *self, const char *data, size_t end, PyObject *found) {
-    static const char no_digest[DIGEST];
     size_t at = 0;
     while (end - at >= sizeof(Header)) {
         const Header *header = (const Header *)(data + at);
@@ -169,7 +156,7 @@ static Py_ssize_t split(Frames *self, const char *data, size_t end, PyObject *fo
         if (end - at < sizeof(Header) + length) break;
         if (!decode(self, data + at + sizeof(Header), length)) return -1;
         at += sizeof(Header) + length;
-        if (self->gate || (!size && !memcmp(header->digest, no_digest, DIGEST))) {
+        if (self->gate || !has_body(header)) {
             if (!(self->gate ? admit(self) : complete(self, found))) return -1;
             continue;
         }

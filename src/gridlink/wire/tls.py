@@ -123,6 +123,9 @@ class TlsChannel(Channel):
             self.must_answer = True
         return found
 
+    def is_between_frames(self) -> bool:
+        return False
+
     def close(self) -> None:
         self._records.descriptor = -1
         super().close()

@@ -31,6 +31,7 @@ class DiskWatch:
         context, self.error = self._context, ""
         spans = [store.writing for store in stores if store.writing]
         spans += [(max(began, self._woke_at), size) for began, size in self._disk.steps()]
+        spans += [(max(began, self._woke_at), 0) for began in context.env.lines.writes()]
         if not spans:
             return
         now = context.env.now()

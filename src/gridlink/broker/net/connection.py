@@ -9,16 +9,18 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from math import inf
-from select import EPOLLIN, EPOLLOUT
+from select import EPOLLIN, EPOLLONESHOT, EPOLLOUT
 from time import monotonic
 from typing import Any, Protocol
 
 from gridlink.broker.net.body_readers import BodyReaders
+from gridlink.broker.net.line_threads import LineThreads
 from gridlink.broker.net.poller import Poller
 from gridlink.wire import sockets
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.channel import Channel, Received, Refused
 from gridlink.wire.inbox import Inbox
+from gridlink.wire.lines import Line, Taken, Writer
 from gridlink.wire.messages import Bundle, Hello, Message, Okay, Put
 from gridlink.wire.segment import Segment
 from gridlink.wire.shared_memory import SharedMemory
@@ -35,6 +37,7 @@ _PATIENCE_MS = 1
 class Owner(Protocol):
     poller: Poller
     readers: BodyReaders
+    line_threads: LineThreads
     inbox: Inbox
     channel_of: Callable[..., Channel]
 
@@ -47,7 +50,7 @@ class Connection:
     __slots__ = (
         *("_channel", "_descriptor", "_network", "_owner", "_poller", "_queued", "_reading"),
         *("_received", "_sending", "_shared", "_watched", "closed", "segment", "silent_for"),
-        "_deferred",
+        *("_deferred", "_line"),
     )
 
     def __init__(self, owner: Owner, sock: socket.socket, expect: Hello | None) -> None:
@@ -63,6 +66,7 @@ class Connection:
         self._received: deque[Received | OSError] = deque()
         """In the order of their coming, whichever thread read them."""
         self._watched = EPOLLIN
+        self._line: Line | None = None
         channel.landing = partial(_landing, owner.inbox)
         channel.readers = owner.readers.descriptor
         self._poller.add(self._descriptor, self)
@@ -76,8 +80,25 @@ class Connection:
                 self._queued = True
                 self._poller.flush_soon(self)
 
+    def lend(self, taken: Taken, writer: Writer | None, to_writer: bool = False) -> Line | None:
+        if self._line or self.closed or self._received or not self._channel.is_between_frames():
+            return None
+        threads = self._owner.line_threads
+        with suppress(OSError), self._sending:
+            if self._watched == EPOLLIN:  # or else half a frame may have been sent
+                epoll = threads.run(writer) if writer and to_writer else threads.reader()
+                self._line = threads.lines.open(taken, self._pass, writer, self._descriptor, epoll)
+                self._poller.watch(self._descriptor, EPOLLONESHOT, False)
+        return self._line
+
+    def _pass(self, found: Received | OSError) -> None:
+        self._received.append(found)
+        self._poller.soon(partial(self.deliver, self.closed))
+
     def read(self, events: int) -> bool:
         """True if there is something to send, or the socket is to be watched again."""
+        if self._line:
+            return False
         channel = self._channel
         if events != EPOLLOUT:
             with self._reading:
@@ -101,10 +122,12 @@ class Connection:
             if isinstance(found := received.popleft(), OSError):
                 self._fail(found)
             else:
-                message, body = found
+                (message, body), line = found, self._line
                 if body is not None and self._poller.threads and not self._shared:
                     self._share_if_bulky(message, body)
                 self._owner.redeliver(self, message, body)
+                if line:
+                    line.native.handled()
             if received and monotonic() > until:
                 if not self._deferred:
                     self._deferred = True
@@ -122,6 +145,10 @@ class Connection:
         with self._sending:
             if self.closed:
                 return self._close_channel()
+            if self._line:
+                parts = channel.unsent[:]
+                del channel.unsent[: len(parts)]
+                return self._line.native.send(b"".join(parts))
             events = 0 if channel.lent else EPOLLIN
             try:
                 events |= 0 if channel.flush() else EPOLLOUT
@@ -135,6 +162,8 @@ class Connection:
 
     def close(self) -> None:
         if not self.closed:
+            if self._line:
+                self._line.retire()
             self._poller.remove(self._descriptor, self._shared)
             self.closed, self.segment = True, None  # Any thread's flush may now close the socket.
             self._poller.flush_soon(self)
@@ -171,9 +200,10 @@ class Connection:
     def _close_channel(self) -> None:
         """A socket that is lent comes back once it is shut down, and is closed then."""
         with self._reading, suppress(OSError):
-            if self._channel.lent:
+            if self._channel.lent or (self._line and not self._line.ended):
                 self._channel.sock.shutdown(socket.SHUT_RDWR)
             else:
+                self._line = None
                 self._channel.close()
 
     def _share_if_bulky(self, message: Message, body: Body) -> None:

@@ -3,6 +3,7 @@
 from math import inf
 
 from gridlink.wire.body import Body
+from gridlink.wire.lines import Taken, Writer
 from gridlink.wire.messages import Message
 from gridlink.wire.segment import Segment
 
@@ -16,6 +17,9 @@ class FailedDial:
         pass
 
     def close(self) -> None:
+        pass
+
+    def lend(self, taken: Taken, writer: Writer | None, to_writer: bool = False) -> None:
         pass
 
     def probe_rarely(self, seconds: int) -> None:

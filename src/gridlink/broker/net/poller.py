@@ -18,7 +18,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from itertools import count
-from select import EPOLLIN, EPOLLONESHOT, epoll
+from select import EPOLLET, EPOLLIN, EPOLLONESHOT, epoll
 from typing import Any, Protocol
 
 log = logging.getLogger(__name__)
@@ -73,6 +73,7 @@ class Poller:
         self.soon = self._actions.append
         """Runs an action at the end of this turn."""
         self.flush_soon = self._unflushed.append
+        self.begin_turn: Action = lambda: None
 
     def add(self, descriptor: int, socket: Socket) -> None:
         self._sockets[descriptor] = socket
@@ -87,6 +88,10 @@ class Poller:
 
     def add_reader(self, descriptor: int, action: Action) -> None:
         self.add(descriptor, _Reader(action))
+
+    def add_bell(self, descriptor: int) -> None:
+        """Each write to this eventfd brings about a turn."""
+        self._main.register(descriptor, EPOLLIN | EPOLLET)
 
     def watch(self, descriptor: int, events: int, shared: bool) -> None:
         """Each event of a shared socket disarms it until this is called."""
@@ -151,6 +156,11 @@ class Poller:
         with self._turn:
             if self._stopped:
                 return
+            try:
+                self.begin_turn()
+            except MemoryError:  # The logic must not go on without what has been answered.
+                log.exception("cannot take in the ranks' calls")
+                return self.stop()
             for socket, what in found:
                 try:
                     socket.deliver(what)

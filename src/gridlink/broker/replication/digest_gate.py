@@ -43,6 +43,11 @@ class DigestGate:
         self._sender, self._overdue = epoch.timer(self._send), epoch.timer(self.let_go)
         self.stall = StallNotice(epoch, lambda: bool(self._sent))
 
+    @property
+    def is_smooth(self) -> bool:
+        """Whether a put may simply wait for both disks, with no word between the holders."""
+        return all(d.written and not (d.slow or d.lags_from) for d in (self._here, self._there))
+
     def note(self, put: m.PutDigest) -> None:
         self._puts.append(put)
         self._sender.set()

@@ -15,7 +15,7 @@ from gridlink.broker.context import Context
 from gridlink.broker.epoch import BLOBS_A_TURN, Handlers, at_hand, send_from
 from gridlink.broker.exchange.closes import forget_closes
 from gridlink.broker.state.blob import Blob
-from gridlink.broker.state.shard_state import LostPuts, ShardState, freeze, thaw
+from gridlink.broker.state.shard_state import ShardState, freeze, thaw
 from gridlink.broker.storage.digest_log import Digests
 from gridlink.broker.storage.shard_store import RETRY, SPILL_AT, ShardStore, succeeds
 from gridlink.config.cuts import CANDIDATES, cut_period, cuts_apart
@@ -114,8 +114,9 @@ class Donor:
 
     def _send_snapshot(self, peer: Peer, request: m.GetSnapshot, made: Body | None) -> None:
         if own := self._made:
+            if made:
+                own.merge(msgpack.decode(made.data.data, type=Digests))
             self._state.note_lost(own.puts)
-            self._state.note_lost(msgpack.decode(made.data.data, type=LostPuts) if made else {})
             placement, me = self._placement, self._context.me
             sound = {h.name for h in placement.holders if (own if h == me else request).whole}
             if placement.traced and len(sound) < 2 and sound.issubset(placement.lagging):
@@ -163,7 +164,7 @@ class Joiner:
         made: Digests | None,
     ) -> None:
         self._context, self._placement, self._store = context, placement, store
-        self._made = Body.of(msgpack.encode(made.puts)) if made else None
+        self._made = Body.of(msgpack.encode(made)) if made else None
         self._request = m.GetSnapshot(placement.shard, placement.epoch, not made or made.whole)
         self._finished: Callable[[ShardState], None] | None = finished
         self.whole = True

@@ -4,14 +4,19 @@ A power cut takes the pieces, which some consumers may have read. A model that t
 values for those steps must hear of it. So nobody sees a piece until both holders' logs have its
 digest: see `replication/digest_gate.py`. A log that cannot be written is removed, as even a full
 disk allows, so that it does not pass for whole.
+
+A native writer makes every write. It is given each file full of zeros, since a sync that changes
+neither a file's size nor its extents needs no journal commit.
 """
 
+import errno
 import logging
+import os
 import struct
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
+from typing import TypedDict, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -19,24 +24,33 @@ from msgspec import Struct
 from gridlink.broker.disk import Disk
 from gridlink.broker.state.rank_state import DIGEST, OutputState
 from gridlink.broker.state.shard_state import LostPuts, ShardState, output_name
-from gridlink.config.times.periods import Interval, Period, count_due, due_times
+from gridlink.config.times.periods import Interval, count_due, due_times
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Timer
+from gridlink.wire.lines import Writer
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
 _HEADER = struct.Struct("<I16s")
 """The length and the digest of the MessagePack that follows. A record is padded to a block."""
-_MOST_APPENDED = 1 << 17
+_LIST = b"\xdd"
+"""How the writer begins a record's entries. Any other record is one `_Runs`."""
+FEWEST_BLOCKS, MOST_BLOCKS = 32, 512
+"""For appends. Each file has twice the room of the last."""
 _RETRY = 5.0
 PATIENCE = 1.0
 """Seconds for which one holder's log is waited for."""
 
 Output = tuple[str, int, str]
+_Precedence = tuple[int, int, int, int]
+"""A generation, epoch, life and attachment."""
 
 
-class _Record(Struct, array_like=True):
+class _Runs(Struct, array_like=True):
+    """Digests of steps that stand in this epoch."""
+
     generation: int
     history: int
     runs: list[tuple[str, int, Interval, bytes]]
@@ -44,9 +58,32 @@ class _Record(Struct, array_like=True):
     epoch: int = 0
 
 
-class Digests(NamedTuple):
-    puts: LostPuts
+class _Offered(TypedDict):
+    """A digest that was written before far had judged its put."""
+
+    of: tuple[str, int, _Precedence]
+    """The output's name, the history, and who put it."""
+    put: tuple[int, bytes]
+
+
+class Digests(Struct):
     whole: bool
+    latest: dict[str, dict[int, tuple[_Precedence, bytes]]] = {}
+
+    @property
+    def puts(self) -> LostPuts:
+        return {name: {t: d for t, (_, d) in puts.items()} for name, puts in self.latest.items()}
+
+    def note(self, name: str, time: int, precedence: _Precedence, digest: bytes) -> None:
+        """Nobody offers a step that stands, so an earlier attachment's bytes were never seen."""
+        puts = self.latest.setdefault(name, {})
+        if time not in puts or puts[time][0] <= precedence:
+            puts[time] = precedence, digest
+
+    def merge(self, other: "Digests") -> None:
+        for name, puts in other.latest.items():
+            for time, each in puts.items():
+                self.note(name, time, *each)
 
 
 class DigestLog:
@@ -55,45 +92,50 @@ class DigestLog:
     def __init__(self, env: Env, disk: Disk, shard: str) -> None:
         self._env, self._disk, self._shard = env, disk, shard
         self._state: ShardState | None = None
+        self.writer: Writer | None = None
+        """Each epoch has its own."""
         self._written: dict[Output, int] = {}
-        """The first put of each that the file lacks."""
+        """The first put of each that the file may lack."""
         self._changed: set[Output] = set()
         self._ahead: dict[Output, dict[int, bytes]] = {}
         """The near holder hears of a put before its state has it."""
+        self._offers: list[tuple[Output, tuple[int, int], m.Offer]] = []
+        """Likewise, those of which it has heard from their ranks."""
         self._replaying: set[Output] = set()
         """Those for which the file has lost steps' digests in place of their replay's."""
-        self._file = self._end = self._full_at = 0
-        self._busy = self._discarded = self._unwanted = False
-        self._timer = Timer(env, self._write)
+        self._file = self._first_entry = self._awaited = 0
+        """The numbers of the writer's file and of two entries, or 0."""
+        self._blocks = FEWEST_BLOCKS
+        self._busy = self._resting = self._untidy = self._discarded = self._unwanted = False
+        self._timer, self._retry = Timer(env, self._advance), Timer(env, self._try_again)
         self._after_this: Callable[[bool], None] | None = None
         self._after_next: Callable[[bool], None] | None = None
-        """The last to wait for the write that is under way, and for the one after it."""
+        """The last to wait for the entry that is awaited, and for the one after it."""
         self.error = ""
         """Why the log can be neither written nor removed, if so."""
 
     def read(self, generation: int, history: int, epoch: int = 0) -> Digests:
         """The puts that were made from then on. Raises OSError if a read fails."""
-        found: LostPuts = {}
-        whole = False
+        found = Digests(whole=False)
         for number, size in sorted(self._files().items()):
             data = self._disk.read(self._shard, number, 0, size).tobytes()
-            sound, current = 0, False
-            for start, end, record in self._records(data):
-                sound, current = end if start == sound else sound, record.epoch >= epoch
-                if record.generation >= generation and record.history == history:
-                    for name, first, period, digests in record.runs:
-                        for at in range(0, len(digests), DIGEST):
-                            time = first + at // DIGEST * period
-                            found.setdefault(name, {})[time] = digests[at : at + DIGEST]
-                current &= sound == end
-            whole |= current
-        return Digests(found, whole)
+            sound, current, last = 0, False, 0
+            for start, last, entries in self._records(data):
+                sound = last if start == sound else sound
+                for entry in entries:
+                    current = entry.epoch >= epoch if isinstance(entry, _Runs) else current
+                    for name, time, in_history, precedence, digest in _puts_in(entry):
+                        if precedence[0] >= generation and in_history == history:
+                            found.note(name, time, precedence, digest)
+            found.whole |= current and sound == last
+        return found
 
     def follow(self, state: ShardState) -> None:
         """An epoch has begun, whose puts are not synced."""
         if self._state is not state:
-            self._state, self._full_at, self._unwanted = state, 0, False
-            self._timer.set()
+            self._state, self._unwanted = state, False
+            self.writer = self._env.lines.writer(self._disk.block, self._timer.set)
+            self._try_again()
 
     def begin(self, state: ShardState, then: Callable[[], None]) -> None:
         """Follow it, and call back once, when the disk has answered or has had its time."""
@@ -120,11 +162,24 @@ class DigestLog:
         if self._discarded:
             return answer(False)
         self._after_next = answer
-        self._timer.set(_RETRY if self.error else 0)
+        self._timer.set()
+
+    def entry(self, output: Output, attachment: tuple[int, int]) -> bytes:
+        """For a grant: all of an entry but its time and digest."""
+        return self._offered(output, attachment, 0, b"")[:-3]
+
+    def offered(self, output: Output, attachment: tuple[int, int], offer: m.Offer) -> None:
+        """The writer has it. The next file needs it too."""
+        if self._state is not None:
+            self._offers.append((output, attachment, offer))
 
     def seal(self) -> None:
-        self._state, self._changed, self._ahead = None, set(), {}
-        self._after_this = self._after_next = None
+        if self.writer:
+            self._env.lines.dismiss(self.writer)
+        self._state, self._changed, self._ahead, self._offers = None, set(), {}, []
+        self.writer = self._after_this = self._after_next = None
+        self._file = self._awaited = 0
+        self._blocks = FEWEST_BLOCKS
 
     def erase(self) -> None:
         """Other brokers have the shard now."""
@@ -143,69 +198,140 @@ class DigestLog:
             self._unwanted = True
             attempt()
 
-    def _write(self) -> None:
-        if self._busy or (state := self._state) is None:
+    def _advance(self) -> None:
+        if (writer := self.writer) is None:
             return
-        anew = self._end >= self._full_at
-        if not (anew or self._changed):
+        if 0 < self._awaited <= writer.written:
+            self._awaited, self.error = 0, ""
+            answer, self._after_this = self._after_this, None
+            if answer:
+                answer(True)
+        if self._file and self._changed and not self._awaited:
+            self._append(anew=False)
+        if self._busy or self._resting:
             return
+        has_begun = self._file and writer.written >= self._first_entry
+        if self._file and writer.error and not (has_begun and writer.error == errno.ENOENT):
+            self._give_up(OSError(writer.error, os.strerror(writer.error)))
+        elif has_begun and self._untidy and not writer.error:
+            self._untidy = False
+            self._work(partial(self._tidy, self._file), lambda _: None)
+        elif not self._file or writer.error or writer.full:  # Its folder may have been moved.
+            self._make_file()
+
+    def _try_again(self) -> None:
+        self._resting = False
+        self._timer.set()
+
+    def _work(self, job: Callable[[], T], then: Callable[[T], None]) -> None:
+        def done(result: T) -> None:
+            self._busy = False
+            self._timer.set()
+            then(result)
+
+        self._busy = True
+        self._env.work("disk", job, done, self._failed)
+
+    def _make_file(self) -> None:
+        """The writer goes on in the last one meanwhile."""
+        assert self._state is not None
+        streams = (each for _, _, rank in self._state.everyone() for each in rank.streams.values())
+        blocks = self._blocks + 4 * sum(len(each.digests) for each in streams) // self._disk.block
+        self._blocks = min(2 * self._blocks, MOST_BLOCKS)
+
+        def make() -> int | OSError:
+            try:
+                number = max(self._files(), default=0) + 1
+                self._disk.write(self._shard, number, 0, [bytes(blocks * self._disk.block)])
+            except OSError as error:
+                self._remove_before()
+                return error.with_traceback(None)
+            return number
+
+        self._work(make, partial(self._begin_file, blocks * self._disk.block * 7 // 8))
+
+    def _begin_file(self, full_at: int, made: int | OSError) -> None:
+        if isinstance(made, OSError):
+            return self._discard(made)
+        if (writer := self.writer) is None:
+            if self._unwanted:
+                self._unwanted = False
+                self.erase()
+            return
+        self._leave_file()
+        self._env.lines.take_in()
+        self._file, self._untidy, self._discarded = made, True, False
+        self._append(anew=True)
+        self._first_entry = self._awaited
+        try:
+            self._env.run_writer(writer)
+            writer.resume(*self._disk.synced(self._shard, made), full_at)
+        except OSError as error:  # The process is at a limit.
+            self._give_up(error)
+
+    def _leave_file(self) -> None:
+        if self.writer:
+            self.writer.pause(False)
+        self._file = self._awaited = 0
+        self._after_this, self._after_next = None, self._after_next or self._after_this
+
+    def _append(self, anew: bool) -> None:
+        state, writer = self._state, self.writer
+        assert state is not None and writer is not None
         if anew:
-            self._written, self._end = {}, 0
+            self._written = {}
             self._changed = {(c, r, o) for c, r, member in state.everyone() for o in member.streams}
+            self._offers = [o for o in self._offers if o[2].time >= self._stream(o[0]).next]
+            for output, attachment, offer in self._offers:
+                writer.add(self._offered(output, attachment, offer.time, offer.digest[:DIGEST]))
         runs = [self._run(output, state.lost) for output in self._changed]
         for output in self._changed & self._ahead.keys():
             lost = state.lost.get(name := output_name(*output), {})
             runs += [(name, t, 0, lost.get(t, d)) for t, d in self._ahead[output].items()]
         runs += [(n, t, 0, d) for n, puts in state.lost.items() if anew for t, d in puts.items()]
-        history = len(state.rewinds)
-        text = msgspec.msgpack.encode(_Record(state.generation, history, runs, state.epoch))
-        record = _HEADER.pack(len(text), Body.of(text).digest) + text
-        record += bytes(-len(record) % self._disk.block)
-        offset, self._end = self._end, self._end + len(record)
-        if anew:
-            self._full_at = 4 * self._end + _MOST_APPENDED
-
-        def write() -> OSError | None:
-            try:
-                if anew:
-                    self._file = max(self._files(), default=0) + 1
-                self._disk.write(self._shard, self._file, offset, [record])
-            except OSError as error:
-                self._remove_before()
-                return error
-            if anew:
-                with suppress(OSError):
-                    self._remove_before(self._file)
-            return None
-
-        self._busy, self._changed = True, set()
+        entry = _Runs(state.generation, len(state.rewinds), runs, state.epoch)
+        self._awaited, self._changed = writer.add(msgspec.msgpack.encode(entry)), set()
         self._after_this, self._after_next = self._after_next, None
-        was_discarded, self._discarded = self._discarded, False
-        self._env.work("disk", write, partial(self._finished, was_discarded), self._failed)
 
-    def _finished(self, was_discarded: bool, error: OSError | None) -> None:
-        if error and not was_discarded:
+    def _offered(self, output: Output, attachment: tuple[int, int], *put: int | bytes) -> bytes:
+        state = self._state
+        assert state is not None
+        of = output_name(*output), len(state.rewinds), (state.generation, state.epoch, *attachment)
+        return msgspec.msgpack.encode({"of": of, "put": put})
+
+    def _give_up(self, error: OSError) -> None:
+        self._work(self._remove_before, lambda _: self._discard(error))
+
+    def _discard(self, error: OSError) -> None:
+        """The files have been removed."""
+        if not self._discarded:
             log.warning("cannot write the digests of %s's steps: %s", self._shard, error)
-        self._busy, self._discarded, self.error = False, error is not None, ""
-        answer, self._after_this = self._after_this, None
-        if error:
-            answer, self._after_next, self._full_at = self._after_next or answer, None, 0
-        self._timer.set(_RETRY if error else 0)
+        self._rest()
+        self._discarded, self.error = True, ""
+        answer, self._after_next = self._after_next, None
         if answer:
-            answer(not error)
+            answer(False)
 
     def _failed(self, error: Exception) -> None:
         if not self.error:
             log.error("cannot write or remove the digests of %s's steps: %s", self._shard, error)
-        self._busy, self._full_at, self.error = False, 0, str(error) or repr(error)
-        self._after_this, self._after_next = None, self._after_next or self._after_this
-        self._timer.set(_RETRY)
+        self._rest()
+        self._busy, self._discarded, self.error = False, False, str(error) or repr(error)
+
+    def _rest(self) -> None:
+        self._leave_file()
+        self._resting, self._blocks = True, FEWEST_BLOCKS
+        self._retry.set(_RETRY)
+
+    def _tidy(self, number: int) -> None:
+        with suppress(OSError):
+            self._remove_before(number)
 
     def _stream(self, output: Output) -> OutputState:
         assert self._state is not None
         return self._state.members[output[0]][output[1]].streams[output[2]]
 
-    def _run(self, output: Output, lost: LostPuts) -> tuple[str, int, Period, bytes]:
+    def _run(self, output: Output, lost: LostPuts) -> tuple[str, int, Interval, bytes]:
         """A lost step's first version stands until its model has gone past all that were lost."""
         stream, name = self._stream(output), output_name(*output)
         if output in self._replaying and name not in lost:
@@ -231,12 +357,26 @@ class DigestLog:
         if old := [each for each in self._files() if number is None or each < number]:
             self._disk.remove(self._shard, old)
 
-    def _records(self, data: bytes) -> Iterator[tuple[int, int, _Record]]:
+    def _records(self, data: bytes) -> Iterator[tuple[int, int, list[_Runs | _Offered]]]:
         """With the offsets of each and of the next. One that is torn or rotten is passed over."""
         for at in range(0, len(data) - _HEADER.size, self._disk.block):
             length, digest = _HEADER.unpack_from(data, at)
             start, end = at + _HEADER.size, at + _HEADER.size + length
             if length and end <= len(data) and Body.of(text := data[start:end]).digest == digest:
+                text = text if text.startswith(_LIST) else b"\x91" + text
                 with suppress(msgspec.DecodeError):
-                    record = msgspec.msgpack.decode(text, type=_Record)
-                    yield at, end + -end % self._disk.block, record
+                    entries = msgspec.msgpack.decode(text, type=list[_Runs | _Offered])
+                    yield at, end + -end % self._disk.block, entries
+
+
+def _puts_in(entry: _Runs | _Offered) -> Iterator[tuple[str, int, int, _Precedence, bytes]]:
+    """The name, time, history, precedence and digest of each."""
+    if isinstance(entry, dict):
+        (name, history, precedence), (time, digest) = entry["of"], entry["put"]
+        yield name, time, history, precedence, digest
+        return
+    stands = entry.generation, entry.epoch, m.ANY, m.ANY
+    for name, first, period, digests in entry.runs:
+        for at in range(0, len(digests), DIGEST):
+            time = first + at // DIGEST * period
+            yield name, time, entry.history, stands, digests[at : at + DIGEST]

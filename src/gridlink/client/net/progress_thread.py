@@ -61,6 +61,8 @@ class ProgressThread:
                 if poller.now() >= tend_at:
                     tend_at = poller.now() + _ROUND
                     session.tend_after(_ROUND)
+                elif session.offers:
+                    session.offers.give_up_late()
                 self._idle()
                 self.mind()
             except (OSError, MemoryError):  # The process is at a limit. A later round starts anew.

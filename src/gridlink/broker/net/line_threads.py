@@ -1,0 +1,49 @@
+"""The native threads that read lines and write digests. Each is started when it is first needed."""
+
+import errno
+import os
+import threading
+from collections.abc import Callable
+from select import epoll
+
+from gridlink.broker.net.poller import Poller
+from gridlink.wire._lines import serve
+from gridlink.wire.lines import Lines, Writer
+
+
+class LineThreads:
+    def __init__(self, poller: Poller) -> None:
+        bell = os.eventfd(0, os.EFD_CLOEXEC)
+        self.lines = Lines(bell)
+        self._most, self._lent = max(1, poller.threads), 0
+        self._readers: list[epoll] = []
+        self._writers: dict[Writer, int] = {}
+        poller.begin_turn = self.lines.take_in
+        poller.add_bell(bell)
+
+    def reader(self) -> int:
+        """The epoll for one more line."""
+        if len(self._readers) < self._most:
+            _start("lines", serve, lines := epoll())
+            self._readers.append(lines)
+        self._lent += 1
+        return self._readers[(self._lent - 1) % self._most].fileno()
+
+    def run(self, writer: Writer) -> int:
+        """Gives the epoll for the lines that the writer reads itself."""
+        if (lines := self._writers.get(writer)) is None:
+            lines = writer.open()
+            _start("digests", self._write, Writer.run, writer)
+            self._writers[writer] = lines
+        return lines
+
+    def _write(self, run: Callable[[Writer], None], writer: Writer) -> None:
+        run(writer)
+        self._writers.pop(writer, None)
+
+
+def _start(name: str, run: Callable[..., None], *arguments: object) -> None:
+    try:
+        threading.Thread(target=run, args=arguments, name=name, daemon=True).start()
+    except RuntimeError as error:
+        raise OSError(errno.EAGAIN, str(error)) from None

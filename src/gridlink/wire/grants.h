@@ -1,0 +1,63 @@
+/* Matching a call's MessagePack against a grant. `Grant` in lines.py says what the parts are. */
+
+enum { KEPT_DIGEST = 8, LONGEST_NUMBER = 9 };
+
+typedef struct { const char *data; Py_ssize_t size; } Span;
+
+typedef struct {
+    PyObject *parts; /* which own the spans */
+    Span start, end, answer_start, answer_end, entry;
+    int64_t first, last, stride;
+    long round, untaken; /* how many calls it has put into the queue, in which of its rounds */
+} Grant;
+
+typedef struct { int64_t time; Span digest, ticket; } Call;
+
+/* Steps over one value, or the head of an array. Gives its number or length, or -1 for any other kind. */
+static int64_t skip(const char **at, const char *end) {
+    const uint8_t mark = *(*at)++;
+    const bool whole = mark >= 0xcc && mark <= 0xcf, bytes = mark == 0xc4 || mark == 0xd9;
+    int width = whole ? 1 << (mark - 0xcc) : bytes ? 1 : mark == 0xdc ? 2 : 0;
+    if (end - *at < width || !(width || mark < 0x80 || (mark >= 0x90 && mark <= 0xc3))) return -1;
+    uint64_t number = width ? 0 : mark < 0x80 ? mark : mark & 0x1f;
+    while (width--) number = number << 8 | (uint8_t)*(*at)++;
+    if (bytes || mark >> 5 == 5) *at += Py_MIN(number, (size_t)(end - *at));
+    return number;
+}
+
+static bool begins_with(const char *text, const char *end, Span span) {
+    return end - text >= span.size && !memcmp(text, span.data, span.size);
+}
+
+static bool matches(const Grant *grant, const Event *frame, Call *call) {
+    const char *at = frame->text, *end = at + frame->header.length;
+    if (!begins_with(at, end - 1, grant->start)) return false;
+    at += grant->start.size;
+    *call = (Call){skip(&at, end), .ticket = {frame->text}};
+    while (at < end) {
+        call->ticket = (Span){at, end - at};
+        if (skip(&at, end) < 0) return false;
+        if (begins_with(call->ticket.data, at - DIGEST, (Span){"\xc4\x10", 2})) call->digest = (Span){at - DIGEST, DIGEST};
+    }
+    const char *ticket = call->ticket.data, *digest = call->digest.data;
+    if (ticket - frame->text < grant->end.size || !begins_with(ticket - grant->end.size, ticket, grant->end)) return false;
+    if (frame->body ? !digest || memcmp(digest, frame->header.digest, DIGEST) : grant->stride) return false;
+    return grant->first <= call->time && call->time <= grant->last && call->ticket.size <= LONGEST_NUMBER &&
+           (digest || !grant->entry.size);
+}
+
+static void make_answer(const Grant *grant, const Call *call, Answer *answer) {
+    char *text = answer->frame + sizeof(Header), *at = text;
+    const Span parts[] = {grant->answer_start, call->ticket, grant->answer_end};
+    for (size_t k = 0; k < Py_ARRAY_LENGTH(parts); k++) at = mempcpy(at, parts[k].data, parts[k].size);
+    memcpy(answer->frame, &(Header){htole32(at - text)}, sizeof(Header));
+    answer->size = at - answer->frame;
+}
+
+static long add_entry(Writer *writer, const Grant *grant, const Call *call) {
+    char rest[LONGEST_NUMBER + 2 + KEPT_DIGEST] = {0xcf, [LONGEST_NUMBER] = 0xc4, KEPT_DIGEST};
+    memcpy(rest + 1, &(uint64_t){htobe64(call->time)}, 8);
+    memcpy(rest + LONGEST_NUMBER + 2, call->digest.data, KEPT_DIGEST);
+    append(&writer->entries, grant->entry.data, grant->entry.size), append(&writer->entries, rest, sizeof rest);
+    return ++writer->added;
+}

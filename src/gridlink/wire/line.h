@@ -1,0 +1,246 @@
+/* A rank's connection, which a thread reads for as long as it lasts. */
+
+enum { BOUNCE = 128 << 10, HUGE_BODY = 4 << 20, MOST_READS = 4, MOST_EVENTS = 64 };
+enum { MOST_PIECES = 4, MOST_CALLS = 64 }; /* on one grant, before Python is woken: far must not be late to fold */
+
+struct Line {
+    PyObject_HEAD
+    Queue *queue;
+    Writer *writer;
+    long number;
+    Bytes grants;
+    long unhandled; /* Frames that were passed to Python. No call may overtake those. */
+    enum { HEADER, TEXT, BODY } part;
+    char *place;
+    size_t lacking;
+    Header header;
+    Event *frame;
+    long entry; /* for its digest, if that is on its way to the disk */
+    void *hasher;
+    pthread_mutex_t sending;
+    Bytes said; /* while it has no socket */
+    int socket, epoll, awaited, error;
+};
+
+#define EACH_GRANT(grant, line) \
+    for (Grant *grant = (Grant *)line->grants.data; (char *)grant - line->grants.data < (ptrdiff_t)line->grants.size; grant++)
+
+/* Only short messages go to a rank. If it has left so many unread that they do not fit, it attaches anew. */
+static void say(Line *self, const char *bytes, size_t size) {
+    pthread_mutex_lock(&self->sending);
+    ssize_t sent = self->socket < 0 ? (ssize_t)size : send(self->socket, bytes, size, MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (sent < 0 && errno == ETIMEDOUT) self->error = errno;
+    if (sent < (ssize_t)size) shutdown(self->socket, SHUT_WR);
+    if (self->epoll < 0) append(&self->said, bytes, size);
+    pthread_mutex_unlock(&self->sending);
+}
+
+static bool is_writers_own(const Line *self) { return self->writer && self->epoll >= 0 && self->epoll == self->writer->epoll; }
+
+static void unlock_line(Line *self, bool urgent) {
+    self->writer && !is_writers_own(self) ? unlock_and_rouse(self->writer, urgent) : unlock(self->queue, urgent);
+}
+
+static Grant *find_grant(Line *self, Call *call) {
+    if (self->unhandled || (self->frame->body && self->queue->bytes > self->queue->room)) return NULL;
+    EACH_GRANT(grant, self) if (matches(grant, self->frame, call)) return grant;
+    return NULL;
+}
+
+/* So the disk works while the piece travels. */
+static void write_ahead(Line *self) {
+    Call call;
+    lock(self->queue);
+    Grant *grant = find_grant(self, &call);
+    if (grant && grant->entry.size) self->entry = add_entry(self->writer, grant, &call);
+    unlock_line(self, false);
+}
+
+/* The frame is whole. It is matched and queued under the lock that revokes. */
+static void land(Line *self) {
+    Queue *queue = self->queue;
+    Writer *writer = self->writer;
+    Answer answer = {self};
+    Call call;
+    lock(queue);
+    Grant *grant = find_grant(self, &call);
+    if (grant) {
+        grant->first += grant->stride, grant->last += grant->stride;
+        grant->untaken = grant->round == queue->round ? grant->untaken + 1 : 1, grant->round = queue->round;
+        if (grant->answer_start.size) make_answer(grant, &call, &answer);
+        if (grant->entry.size) answer.entry = self->entry > writer->abandoned ? self->entry : add_entry(writer, grant, &call);
+        if (answer.entry && answer.entry > writer->written) append(&writer->answers, &answer, sizeof answer), answer.size = 0;
+    }
+    push(queue, self->frame, grant ? GRANTED : PASSED, self->number);
+    self->unhandled += !grant, self->frame = NULL, self->entry = 0;
+    unlock_line(self, !grant || grant->untaken >= (grant->stride ? MOST_PIECES : MOST_CALLS));
+    if (answer.size) say(self, answer.frame, answer.size);
+}
+
+/* One part of a frame is whole, and `at_hand` more bytes have come. Gives 0, or a reason as `errno`. */
+static int next_part(Line *self, size_t at_hand) {
+    Header *header = &self->header;
+    if (self->part == HEADER) {
+        header->length = le32toh(header->length), header->size = le64toh(header->size);
+        if (header->length > MAX_MESSAGE || header->size > MAX_BODY) return EMSGSIZE;
+        if (!(self->frame = malloc(sizeof(Event) + header->length))) return ENOMEM;
+        *self->frame = (Event){.header = *header};
+        self->part = TEXT, self->place = self->frame->text, self->lacking = header->length;
+    } else if (self->part == TEXT && has_body(header)) {
+        char *body = self->frame->body = malloc(Py_MAX(header->size, 1));
+        if (!body) return ENOMEM;
+        if (header->size >= HUGE_BODY) madvise(body + -(uintptr_t)body % PAGE, header->size - PAGE, MADV_HUGEPAGE);
+        if (self->writer && header->size > at_hand) write_ahead(self);
+        self->part = BODY, self->place = body, self->lacking = header->size;
+        xxh3.reset(self->hasher);
+    } else {
+        char digest[DIGEST] = {0};
+        if (self->part == BODY) spell(xxh3.end(self->hasher), digest), end_streams();
+        if (memcmp(digest, header->digest, DIGEST)) return EBADMSG;
+        land(self);
+        self->part = HEADER, self->place = (char *)header, self->lacking = sizeof *header;
+    }
+    return 0;
+}
+
+/* Nobody reads a body soon, so it is stored past the cache. */
+static int absorb(Line *self, const char *bytes, size_t count) {
+    for (size_t here; count; bytes += here) {
+        here = Py_MIN(count, self->lacking);
+        self->part == BODY ? hash_and_stream(self->hasher, self->place, bytes, here) : (void)memcpy(self->place, bytes, here);
+        self->place += here, self->lacking -= here, count -= here;
+        for (int error; !self->lacking;)
+            if ((error = next_part(self, count))) return error;
+    }
+    return 0;
+}
+
+/* Its thread does not touch the line after this, and nobody its socket. */
+static void end_line(Line *self, int error) {
+    epoll_ctl(self->epoll, EPOLL_CTL_DEL, self->socket, NULL);
+    pthread_mutex_lock(&self->sending);
+    self->socket = -1, self->error = self->error ? self->error : error;
+    pthread_mutex_unlock(&self->sending);
+    Queue *queue = self->queue;
+    lock(queue);
+    if (is_writers_own(self)) self->writer->lines--;
+    push(queue, need(calloc(1, sizeof(Event))), ENDED, self->number);
+    unlock(queue, true);
+}
+
+static void read_line(Line *self, char *bounce) {
+    ssize_t count = BOUNCE;
+    int error = 0;
+    for (int reads = 0; count == BOUNCE && !error && reads < MOST_READS; reads++) {
+        count = recv(self->socket, bounce, BOUNCE, MSG_DONTWAIT);
+        error = count > 0 ? absorb(self, bounce, count) : count ? errno : ECONNRESET;
+    }
+    if (error && error != EAGAIN && error != EINTR) return end_line(self, error);
+    if (count < BOUNCE || self->part != BODY || self->lacking < (size_t)self->awaited)
+        await_rest(self->socket, self->part == BODY ? self->lacking : 0, &self->awaited);
+}
+
+static void serve_ready(int epoll) {
+    _Alignas(LINE) char bounce[BOUNCE];
+    struct epoll_event events[MOST_EVENTS];
+    for (int k = 0, count = epoll_wait(epoll, events, MOST_EVENTS, -1); k < count; k++)
+        if (events[k].data.ptr) read_line(events[k].data.ptr, bounce);
+}
+
+static PyObject *serve(PyObject *module, PyObject *lines) {
+    int epoll = PyObject_AsFileDescriptor(lines);
+    if (epoll < 0) return NULL;
+    for (PyEval_SaveThread();;) serve_ready(epoll);
+}
+
+static PyObject *line_connect(Line *self, PyObject *args) {
+    if (!PyArg_ParseTuple(args, "ii", &self->socket, &self->epoll)) return NULL;
+    lock(self->queue);
+    int failed = epoll_ctl(self->epoll, EPOLL_CTL_ADD, self->socket, &(struct epoll_event){EPOLLIN, {self}});
+    if (!failed && is_writers_own(self)) self->writer->lines++;
+    unlock(self->queue, false);
+    return failed ? PyErr_SetFromErrno(PyExc_OSError) : Py_NewRef(Py_None);
+}
+
+static PyObject *line_feed(Line *self, PyObject *bytes) {
+    Span given;
+    if (!PyArg_Parse(bytes, "y#", &given.data, &given.size)) return NULL;
+    int error = self->error ? 0 : absorb(self, given.data, given.size);
+    if (error) end_line(self, error);
+    PyObject *said = PyBytes_FromStringAndSize(self->said.data, self->said.size);
+    return self->said.size = 0, said;
+}
+
+static PyObject *line_send(Line *self, PyObject *bytes) {
+    Span given;
+    return PyArg_Parse(bytes, "y#", &given.data, &given.size) ? say(self, given.data, given.size), Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *line_allow(Line *self, PyObject *parts) {
+    Grant new = {parts}, old = {0};
+    if (!PyArg_ParseTuple(parts, "y#y#y#y#y#LLL", &new.start.data, &new.start.size, &new.end.data, &new.end.size,
+                          &new.answer_start.data, &new.answer_start.size, &new.answer_end.data, &new.answer_end.size,
+                          &new.entry.data, &new.entry.size, &new.first, &new.last, &new.stride))
+        return NULL;
+    if (sizeof(Header) + new.answer_start.size + LONGEST_NUMBER + new.answer_end.size > LONGEST_ANSWER ||
+        (new.entry.size && !self->writer))
+        return PyErr_Format(PyExc_ValueError, "a grant's answer is too long, or its entry has no writer");
+    Py_INCREF(parts), lock(self->queue);
+    EACH_GRANT(grant, self)
+        if (grant->start.size == new.start.size && !memcmp(grant->start.data, new.start.data, new.start.size))
+            old = *grant, *grant = new;
+    if (!old.parts) append(&self->grants, &new, sizeof new);
+    unlock(self->queue, false), Py_XDECREF(old.parts);
+    Py_RETURN_NONE;
+}
+
+static PyObject *line_clear(Line *self, PyObject *unused) {
+    lock(self->queue);
+    EACH_GRANT(grant, self) Py_DECREF(grant->parts);
+    self->grants.size = 0;
+    return unlock(self->queue, false), Py_NewRef(Py_None);
+}
+
+static PyObject *line_handled(Line *self, PyObject *unused) {
+    lock(self->queue);
+    self->unhandled -= self->unhandled > 0;
+    return unlock(self->queue, false), Py_NewRef(Py_None);
+}
+
+static PyObject *line_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    PyObject *queue, *writer = NULL;
+    long number;
+    if (!PyArg_ParseTuple(args, "O!l|O!", &QueueType, &queue, &number, &WriterType, &writer)) return NULL;
+    Line *self = (Line *)type->tp_alloc(type, 0);
+    if (!self) return NULL;
+    self->queue = (Queue *)Py_NewRef(queue), self->writer = (Writer *)Py_XNewRef(writer), self->number = number;
+    self->place = (char *)&self->header, self->lacking = sizeof(Header), self->socket = self->epoll = -1;
+    self->hasher = need(xxh3.create());
+    return (PyObject *)self;
+}
+
+static void line_free(Line *self) {
+    if (self->writer) {
+        pthread_mutex_lock(&self->writer->answering), lock(self->queue);
+        sift_answers(self->writer, self);
+        unlock(self->queue, false), pthread_mutex_unlock(&self->writer->answering);
+    }
+    Py_DECREF(line_clear(self, NULL));
+    if (self->frame) free(self->frame->body);
+    free(self->frame), free(self->grants.data), free(self->said.data), xxh3.free(self->hasher);
+    Py_XDECREF(self->writer), Py_DECREF(self->queue);
+    Py_TYPE(self)->tp_free(self);
+}
+
+static PyTypeObject LineType = {
+    TYPE(Line, line_free),
+    .tp_new = line_new,
+    .tp_methods = (PyMethodDef[]){{"connect", (PyCFunction)line_connect, METH_VARARGS},
+                                  {"feed", (PyCFunction)line_feed, METH_O},
+                                  {"send", (PyCFunction)line_send, METH_O},
+                                  {"allow", (PyCFunction)line_allow, METH_VARARGS},
+                                  {"clear", (PyCFunction)line_clear, METH_NOARGS},
+                                  {"handled", (PyCFunction)line_handled, METH_NOARGS},
+                                  {NULL}},
+    .tp_members = (PyMemberDef[]){{"error", T_INT, offsetof(Line, error), READONLY}, {NULL}},
+};

@@ -1,0 +1,109 @@
+"""A broker's native threads: the steps of `wire/_lines.c`, in simulated time."""
+
+import struct
+from collections import deque
+from functools import partial
+
+import msgspec
+
+from gridlink.wire import messages as m
+from tests.simulator.clock import Breach
+from tests.simulator.scenario import OUTPUT
+
+_HEADER = struct.Struct("<IQ16s")
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(m.AnyMessage).decode
+
+
+def frame_of(message, body=None):
+    text, data = _encode(message), body.data.tobytes() if body else b""
+    return _HEADER.pack(len(text), len(data), body.digest if body else b"") + text + data
+
+
+def messages_in(frames):
+    while frames:
+        end = _HEADER.size + _HEADER.unpack_from(frames)[0]
+        yield _decode(frames[_HEADER.size : end])
+        frames = frames[end:]
+
+
+class LineThread:
+    """In a scenario with `traces` it is late, and reads each frame in two parts."""
+
+    def __init__(self, broker, peer, end, taken, writer):
+        self._broker, self._peer, self._end = broker, peer, end
+        self._random = broker._random if broker._world.scenario.traces else None
+        self._passed, self._rest, self._message = deque(), b"", None
+        self.line = broker.lines.open(taken, self._pass, writer)
+        self.line.answer = self._feed
+        end.arrived = self._wake
+
+    def _wake(self):
+        if self._random:
+            self._broker.late_readers[self] = None
+        self._broker.natively(0.004 * self._random.random() ** 3 if self._random else 0, self.read)
+
+    def read(self):
+        self._broker.late_readers.pop(self, None)
+        if self._peer.closed or not (self._rest or self._end.inbox):
+            return
+        if not self._rest:
+            self._message, body = self._end.read()
+            if self._message is None:  # The turn first passes on the frames before it.
+                return self._broker.later(0, partial(self._pass, (None, None)))
+            self._rest = frame = frame_of(self._message, body)
+            if self._random:
+                cut = self._random.choice([len(frame) - 1, self._random.randrange(len(frame))])
+                self._rest = frame[cut:]
+                self._feed(frame[:cut])
+                return self._wake()
+        rest, self._rest = self._rest, b""
+        self._feed(rest)
+        if type(put := self._message) is m.Put and put.output == OUTPUT:
+            sessions = self._broker.node.replicas[put.shard].sessions.by_peer
+            if session := sessions.get(self._peer):
+                self._broker.landed.add((session.component, session.rank, put.time))
+
+    def _feed(self, received=b""):
+        for answer in messages_in(self.line.native.feed(received)):
+            self._peer.send(answer)
+        self._broker.rouse()
+
+    def _pass(self, found):
+        if isinstance(found, OSError):
+            raise Breach("exception", f"{self._broker} refuses {found}")
+        self._passed.append(found)
+        self._broker.later(0, self._deliver)
+
+    def _deliver(self):
+        found = self._passed.popleft()
+        if not self._peer.closed:
+            self._peer.deliver(*found)
+            self.line.native.handled()
+
+
+class WriterThread:
+    def __init__(self, broker, writer):
+        self._broker, self._writer, self._busy = broker, writer, False
+
+    def rouse(self):
+        if not self._busy and (write := self._writer.begin(self._broker.now())):
+            self._busy = True
+            job, done = partial(self._write, *write[1:]), partial(self._end, len(write[-1]))
+            self._broker.write_natively(job, done)
+
+    def _write(self, path, offset, record):
+        (shard, number), disk = path.decode().split(), self._broker.disk.digests
+        try:
+            disk.read(shard, int(number), 0, 0)
+            disk.write(shard, int(number), offset, [record])
+        except OSError as error:
+            return error.errno
+        return 0
+
+    def _end(self, size, error):
+        self._busy = False
+        self._writer.end(size, error)
+        for line in list(self._broker.lines._lines.values()):
+            line.answer()
+        self._broker.rouse()

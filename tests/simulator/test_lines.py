@@ -1,0 +1,86 @@
+"""Calls that native threads answer, and the rules that keep them right."""
+
+from collections import Counter
+
+import pytest
+
+from gridlink.wire import messages as m
+from tests.simulator import faults, tracing
+from tests.simulator.clock import sleep
+from tests.simulator.scripting import (
+    HOME,
+    OCEAN,
+    after,
+    expect,
+    far_holder,
+    holding,
+    one_way,
+    play,
+)
+from tests.simulator.sickness import stick_disk
+
+
+def between(world, first, last):
+    """What is sent for the ocean's shard, and how often its puts are answered natively."""
+    sent = Counter()
+
+    def tap(end, message):
+        if getattr(message, "shard", "") == HOME:
+            sent[type(message)] += 1
+        elif type(message) is m.Stored and end.other.process is world.ranks[OCEAN]:
+            sent["native"] += not message.traced
+
+    after(world, OCEAN, "put", first)
+    world.network.taps.append(tap)
+    after(world, OCEAN, "put", last)
+    world.network.taps.remove(tap)
+    return sent
+
+
+@pytest.mark.parametrize("mishap", ["far dies", "the rank dies", "near's disk", "far's disk"])
+def test_usual_puts_are_granted_and_are_so_again_after(mishap):
+    def story(world):
+        audit = tracing.DigestAudit(world)
+        before = between(world, 3, 9)
+        if mishap == "far dies":
+            faults.destroy_broker(world, far_holder(world))
+        elif mishap == "the rank dies":
+            faults.crash_rank(world, OCEAN, 0)
+        else:
+            stick_disk(world, HOME if mishap == "near's disk" else far_holder(world), 1.5)
+        for sent in before, between(world, 40, 46):
+            assert [sent[kind] for kind in (m.Put, m.Offer, "native")] == [6] * 3
+            assert sent[m.NoteDigests] == sent[m.Trace] == 0
+        assert audit.checks > 40
+
+    play(one_way(traces=True, steps=48, waits=(True,)), story)
+
+
+def test_a_put_whose_offer_is_never_answered_is_left_to_far():
+    def story(world):
+        tracing.DigestAudit(world)
+        after(world, OCEAN, "put", 3)
+        with holding(world, m.Offer, lambda _, offer: offer.shard == HOME) as held:
+            sent = between(world, 5, 8)
+            assert held and sent[m.Trace] == sent[m.NoteDigests] == 3
+
+    play(one_way(traces=True), story)
+
+
+def test_far_is_woken_to_fold_though_nothing_else_comes():
+    def story(world):
+        expect(lambda: HOME in world.placements() and world.placements()[HOME].active)
+        far, most = world.brokers[far_holder(world)], 0
+        while world.ranks[OCEAN].alive:
+            most = max(most, sum(name == "ocean" for name, _, _ in far.landed))
+            sleep(0.0005)
+        assert 0 < most <= 4
+
+    play(one_way(air={"every": 48, "reduce": "mean"}, steps=50, pace=0.0001), story)
+
+
+@pytest.mark.parametrize("first", range(0, 30, 10))
+def test_random_faults_leave_every_step_traced(first):
+    """See one with: python -m tests.simulator --first SEED --trace --traced"""
+    for seed in range(first, first + 10):
+        tracing.simulate(seed)
