@@ -93,11 +93,13 @@ def test_analyses_with_a_forecasts_labels_may_not_slow_down(label, split, tmp_pa
 
 def test_a_short_step_at_the_turn_of_a_cycle_makes_no_gaps(tmp_path):
     weeks = np.arange(0, 365, 7)
-    assert put(opened([uniform(weeks, weeks)], tmp_path, cycle=Years(1)), [368]) == [3]
+    assert put(
+        opened([uniform(weeks, weeks)], tmp_path, cycle=Years(1), stamped="instant"), [368]
+    ) == [3]
 
 
 @pytest.mark.parametrize("is_noted", [True, False])
-@pytest.mark.parametrize("cycle", [(), ("--cycle", "6d")])
+@pytest.mark.parametrize("cycle", [(), ("--cycle", "6d", "--stamped", "instant")])
 def test_later_files_go_on_from_the_origin_that_is_stated(cycle, is_noted, start_run, tmp_path):
     def job(files, *options):
         return run.start(gridlink_command("stand-in", "files", *files, *cycle, *options))
@@ -125,7 +127,8 @@ def test_an_origin_is_a_date_of_the_files_calendar(tmp_path):
 @pytest.mark.parametrize("date", ["01-07-2030", "2030-01-011"])
 def test_a_date_is_not_cut_short_after_two_digits_of_its_day(date, tmp_path):
     files, text = [uniform([0, 1], [0, 1])], run_file(start="")
-    refused("no date of the files'", text, files, tmp_path, origin=date, cycle=2 * DAY, until=DAY)
+    options = {"origin": date, "cycle": 2 * DAY, "until": DAY, "stamped": "instant"}
+    refused("no date of the files'", text, files, tmp_path, **options)
     files[0].time.attrs["units"] = f"days since {date}"
     refused("is not like", text, files, tmp_path)
 

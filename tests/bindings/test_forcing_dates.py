@@ -10,7 +10,7 @@ from gridlink.forcing import Forcing, ForcingData, Years
 from gridlink.wire.folder import RunFolder, RunManifest
 from tests.bindings.forced import DAY, refused, run_file, saved
 from tests.bindings.netcdf_files import dataset
-from tests.bindings.test_forcing_times import MONTHS, uniform
+from tests.bindings.test_forcing_times import MONTHS, POINT, uniform
 
 MEAN = "time: mean"
 
@@ -116,7 +116,9 @@ def test_means_of_a_fixed_length_are_not_moved_onto_months(step, count, stamped,
 )
 def test_every_day_of_a_repeated_year_has_its_daily_cycle(calendar, days, own, tmp_path):
     sun, times = [0, 500, 800, 100], np.arange(4 * 366) / 4
-    file = uniform(sun * days, times[: 4 * days], since="1990-01-01", calendar=calendar)
+    file = uniform(
+        sun * days, times[: 4 * days], method=POINT, since="1990-01-01", calendar=calendar
+    )
     text = run_file(start="2032-01-01", more=f'run.calendar = "{own}"')
     assert put(opened([file], tmp_path, text, cycle=Years(1)), times[:400]) == sun * 100
 
@@ -210,7 +212,7 @@ def test_without_a_start_seasons_do_not_drift_in_the_runs_calendar(
     calendar, cycle, message, tmp_path
 ):
     text = run_file(start="", more='run.calendar = "360_day"')
-    data = uniform(range(12), MONTHS[:12], calendar=calendar)
+    data = uniform(range(12), MONTHS[:12], method=POINT, calendar=calendar)
     refused(message, text, [data], tmp_path, cycle=cycle, until=3600 * DAY)
 
 
@@ -242,6 +244,6 @@ def test_a_constant_may_be_in_each_file_if_it_is_the_same(tmp_path):
 )
 def test_a_run_is_not_refused_until_its_seasons_would_drift(own, cycle, days, tmp_path):
     text = run_file(start="", more=f'run.calendar = "{own}"')
-    data = [uniform(range(1, 13), MONTHS[:12])]
+    data = [uniform(range(1, 13), MONTHS[:12], method=POINT)]
     assert put(opened(data, tmp_path, text, cycle=cycle, until=days * DAY - 1), [31]) == [2]
     refused("drift", text, data, tmp_path, cycle=cycle, until=days * DAY)

@@ -19,6 +19,8 @@ from tests.bindings.netcdf_files import dataset, grid_of
 CAM = Path(__file__).parents[3] / "shared/trap-files/cf_cam_monthly_means_stamped_at_end.nc"
 MONTHS = np.cumsum([0, 31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31])
 TENS = [[0, 10], [10, 20], [20, 30]]
+SNAPSHOTS = {"stamped": "instant"}
+POINT = "time: point"
 
 
 def uniform(values, days, bounds=None, method="", attrs=(), **options):
@@ -133,10 +135,14 @@ def forecast(**more):
         (at([0, 1, 2, 4, 6, 8, 9, 10]), {}, "gap of 2d"),
         (at([0, 1, 2, 33, 34]), {"max_gap": 30 * DAY}, "gap of 31d"),
         (at(np.delete(MONTHS, 4)), {}, "gap of 61d"),
-        (at(MONTHS[:6]), {"cycle": Years(1), "until": DAY}, "fill the --cycle"),
-        (at(MONTHS), {"cycle": Years(1), "until": DAY}, "do not fit"),
-        (at(MONTHS[:12]), {"cycle": 365 * DAY, "until": 1000 * DAY}, "drifts.* --cycle 1y"),
-        (at(MONTHS[:12]), {"cycle": 360 * DAY, "until": DAY}, "drifts"),
+        (at(MONTHS[:6]), SNAPSHOTS | {"cycle": Years(1), "until": DAY}, "fill the --cycle"),
+        (at(MONTHS), SNAPSHOTS | {"cycle": Years(1), "until": DAY}, "do not fit"),
+        (
+            at(MONTHS[:12]),
+            SNAPSHOTS | {"cycle": 365 * DAY, "until": 1000 * DAY},
+            "drifts.* --cycle 1y",
+        ),
+        (at(MONTHS[:12]), SNAPSHOTS | {"cycle": 360 * DAY, "until": DAY}, "drifts"),
         ([uniform([1, 2], [0, 1], method="time: mean")], {}, "no time bounds.* --stamped"),
         ([uniform([1, 2, 3], [15, 25, 35], TENS)], {}, "outside its bounds"),
         ([uniform([1, 2], [1, 2], [[0, 1], [0, 2]], "time: mean")], {}, "overlap"),
@@ -201,7 +207,7 @@ def test_classes_and_bearings_are_not_interpolated_as_amounts(tmp_path):
 
 
 def test_a_climatology_keeps_its_seasons_through_leap_years(start_run, tmp_path):
-    data = [uniform(np.arange(1, 366), np.arange(365), since="1981-01-01")]
+    data = [uniform(np.arange(1, 366), np.arange(365), method=POINT, since="1981-01-01")]
     refused("off by 12 d", run_file(), data, tmp_path, cycle=365 * DAY, until=DAY)
     options = "--cycle", "1y", "--until", "1460d"
     with forced(
@@ -224,7 +230,7 @@ def test_a_climatology_keeps_its_seasons_through_leap_years(start_run, tmp_path)
 )
 def test_each_record_returns_on_its_date(since, calendar, count, start, expected, tmp_path):
     days = np.arange(count)
-    data = [uniform(days + 1, days, since=f"{since}-01-01", calendar=calendar)]
+    data = [uniform(days + 1, days, method=POINT, since=f"{since}-01-01", calendar=calendar)]
     got = values_at([0, 58, 59, 60, 365], data, tmp_path, cycle=Years(1), start=f"{start}-01-01")
     assert got == expected
 
@@ -239,7 +245,9 @@ def test_monthly_means_of_a_leap_year_are_held_for_their_months(tmp_path):
 
 
 def test_a_cycle_in_days_serves_where_it_does_not_drift(start_run, tmp_path):
-    data = uniform(np.arange(1, 366), np.arange(365), since="1981-01-01", calendar="noleap")
+    data = uniform(
+        np.arange(1, 366), np.arange(365), method=POINT, since="1981-01-01", calendar="noleap"
+    )
     run = start_run(run_file(more='run.calendar = "noleap"'))
     with forced(
         run, saved([data], tmp_path), grid_of(1), "--cycle", "365d", "--until", "1d"

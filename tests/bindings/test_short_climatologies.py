@@ -46,7 +46,10 @@ def test_the_hours_of_two_days_stay_in_place(tmp_path):
 def test_the_months_of_one_year_stand_at_their_middles(history, method, tmp_path):
     bounds = np.column_stack([MONTHS[:12], MONTHS[1:] - (not history)])
     data = uniform(bounds.mean(axis=1), MONTHS[1:] - 1, bounds, method, since="2001-01-01")
-    data = opened([data.assign_attrs(history=history)], tmp_path, cycle=Years(1))
+    files = [data.assign_attrs(history=history)]
+    if history:
+        refused("--stamped x=", run_file(), files, tmp_path, cycle=Years(1), until=0)
+    data = opened(files, tmp_path, cycle=Years(1), stamped="end" if history else None)
     assert put(data, [100, 150, 200]) == [100, 150, 200]
 
 
@@ -84,8 +87,12 @@ def test_seasons_of_snapshots_are_refused_in_a_file_each(tmp_path):
 def test_snapshots_stay_at_the_ends_of_their_bounds(step, history, method, cycle, tmp_path):
     ends = np.arange(1, 365, step)
     data = uniform(ends, ends, np.column_stack([ends - 1, ends]), method, since="2001-01-01")
-    data = data.assign_attrs(history=history)
-    data = opened([data], tmp_path, run_file(start="2001-01-02"), cycle=cycle, max_gap=3 * DAY)
+    files, text = [data.assign_attrs(history=history)], run_file(start="2001-01-02")
+    options = {"cycle": cycle, "max_gap": 3 * DAY, "until": 0}
+    if "mean" in history or (cycle and not method):
+        refused("--stamped x=instant", text, files, tmp_path, **options)
+        options["stamped_by_variable"] = {"x": "instant"}
+    data = opened(files, tmp_path, text, **options)
     assert put(data, [0, 2, 4]) == [1, 3, 5]
 
 
@@ -109,10 +116,20 @@ def test_monthly_means_of_weekly_snapshots_stand_for_their_months(tmp_path):
     firsts = MONTHS[:13]
     data = uniform((firsts[1:] + firsts[:-1]) / 2, (firsts[1:] - 1) // 7 * 7, since="2001-01-01")
     files = [data.assign_attrs(history="cdo setyear,2001 -ymonmean weeks.nc mean.nc")]
-    assert put(opened(files, tmp_path, cycle=Years(1)), [200]) == [200]
+    refused("--stamped x=", run_file(), files, tmp_path, cycle=Years(1), until=0)
+    assert put(opened(files, tmp_path, cycle=Years(1), stamped="end"), [200]) == [200]
 
 
 @pytest.mark.parametrize(("operator", "dates"), [("ymon", MONTHS[:12] + 15), ("yday", range(365))])
 def test_a_climatology_of_one_snapshot_a_month_or_day_keeps_its_dates(operator, dates, tmp_path):
     data = uniform(dates, dates, since="2001-01-01").assign_attrs(history=f"cdo {operator}mean a b")
-    assert put(opened([data], tmp_path, cycle=Years(1)), [200]) == [200]
+    if stamped := None if operator == "ymon" else "instant":  # A month's is at its middle.
+        refused("--stamped x=", run_file(), [data], tmp_path, cycle=Years(1), until=0)
+    assert put(opened([data], tmp_path, cycle=Years(1), stamped=stamped), [200]) == [200]
+
+
+@pytest.mark.parametrize(("stamped", "day"), [("instant", 31), ("start", 45), ("end", 15.5)])
+def test_months_that_are_dated_on_the_first_and_say_no_more_are_asked_about(stamped, day, tmp_path):
+    files = [uniform(range(1, 13), MONTHS[:12], since="2001-01-01")]
+    refused("snapshots or means", run_file(), files, tmp_path, cycle=Years(1), until=0)
+    assert put(opened(files, tmp_path, cycle=Years(1), stamped=stamped), [day]) == [2]

@@ -151,7 +151,7 @@ def test_after_0_4_0_a_model_need_not_write_to_the_runs_folder(tmp_path):
     done = job(
         tmp_path,
         "chain",
-        [first, "--cycle 4d"],
+        [first, "--cycle 4d --stamped instant"],
         reader.replace('"model.air"', '{ from = "model.air", max_behind = 1 }'),
     )
     assert (done.returncode, done.stdout.count("] read ")) == (0, 8), done.stderr

@@ -164,7 +164,7 @@ def test_a_file_with_no_calendar_serves_only_where_the_runs_gives_the_same_dates
         ([daily([0, 1], [0, 1], since="2030-01-01 00:00 EST")], {}, "as dates"),
         ([daily([0, 1], [0, 1]).rename(sst="SST1")], {}, 'No file has a variable "sst"'),
         ([daily([0, 1], [0, 1])], {"variables": {"sts": "sst"}}, 'has no "sts"'),
-        ([daily([0, 1], [0, 1])], {"cycle": 24 * HOUR}, "do not fit"),
+        ([daily([0, 1], [0, 1])], {"cycle": 24 * HOUR, "stamped": "instant"}, "do not fit"),
         ([dataset(CELLS, "sst")], {}, "never run out"),
     ],
 )

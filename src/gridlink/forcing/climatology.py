@@ -1,7 +1,6 @@
 """A climatology's bounds span all its years or days, but each record stands for a part of one.
 
-CF marks such bounds. CDO writes them as ordinary ones, which are known by lasting a cycle or
-more, or else by the file's history.
+CF marks such bounds. CDO writes them as ordinary ones, which are known by lasting a cycle or more.
 """
 
 import re
@@ -21,13 +20,7 @@ from gridlink.grids.arrays import Ints
 from gridlink.grids.files.netcdf import File
 
 _SHORTEST_YEAR = 360 * DAY
-_LATEST_MIDDLE = 17
-_CDO_GROUPS = "(?:y(?:seas|mon|day|hour)|dhour)"
-_CDO_OPERATOR = re.compile(
-    rf"\b(?P<groups>{_CDO_GROUPS})(?:mean|avg|min|max|std|var|pctl)"
-    rf"|\b(?:{_CDO_GROUPS}?(?:add|sub|mul|div)|ncbo|ncdiff)\s"
-)
-"""One that makes a climatology, or that may apply one to a series. A history has the last first."""
+_BY_CDO = re.compile(r"\b(y(seas|mon|day|hour)|dhour)(mean|avg|min|max|std|var|pctl)")
 
 
 def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years, files: int) -> TimeAxis:
@@ -39,34 +32,11 @@ def folded(file: File, axis: TimeAxis, units: str, cycle: int | Years, files: in
     is_one_total = records == 1 and axis.method == "sum" and not axis.is_climatology
     if axis.bounds is not None and not is_one_total:
         axis = _in_one_cycle(file, axis, axis.bounds, units, cycle)
-    elif records == 4:
-        axis = _seasons(file, axis, units)
-    elif axis.method in ("", "point"):
-        axis = _of_snapshots(file, axis, units)
-    return axis
-
-
-def _of_snapshots(file: File, axis: TimeAxis, units: str) -> TimeAxis:
-    """CDO dates a mean of several snapshots a month or a day by the last, and may give no bounds.
-
-    Late dates may also be those of a single snapshot, unless they wander through the month.
-    """
-    last = _CDO_OPERATOR.search(file.text(None, "history"))
-    if last is None or last["groups"] not in ("ymon", "yday"):
-        return axis
-    with any_year():
-        dates = cftime.num2date(axis.stamps, units, axis.calendar)
-        if last["groups"] == "yday":
-            return replace(axis, method="mean") if all(d.hour > 12 for d in dates) else axis
-        days = {date.day for date in dates}
-        if max(days, default=0) <= _LATEST_MIDDLE:
-            return axis
-        if len(days) == 1 or min(days) >= 28:
-            return replace(axis, method="mean")
-        firsts = [date.replace(day=1, hour=0, minute=0, second=0) for date in dates]
-        begins = np.asarray(np.rint(cftime.date2num(firsts, units, axis.calendar)), np.int64)
-    ends = begins + DAY * np.array([date.daysinmonth for date in dates])
-    return replace(axis, method="mean", bounds=np.column_stack([begins, ends]))
+    # CDO leaves a mean the cell_methods of its snapshots, so they may be out of date.
+    is_by_cdo = axis.method in ("", "point") and _BY_CDO.search(file.text(None, "history"))
+    if is_by_cdo and (cycle or np.ptp(axis.stamps) < 366 * DAY):
+        return replace(axis, method="", is_doubtful=True)
+    return replace(axis, is_doubtful=bool(cycle) and not axis.method)
 
 
 def _in_one_cycle(
@@ -99,19 +69,9 @@ def _in_one_cycle(
         return replace(axis, bounds=bounds, method=axis.method or "mean")
     # CDO leaves a climatology the cell_methods of what went into it.
     is_mean = axis.method in ("", "point") and (
-        not np.array_equal(bounds, given)
-        or _is_one_cycle_by_history(file, axis)
-        or (bool(cycle) and _span_their_snapshots(axis, bounds))
+        not np.array_equal(bounds, given) or (bool(cycle) and _span_their_snapshots(axis, bounds))
     )
     return replace(axis, bounds=bounds, method="mean" if is_mean else axis.method)
-
-
-def _is_one_cycle_by_history(file: File, axis: TimeAxis) -> bool:
-    """CDO's bounds then need no folding."""
-    last = _CDO_OPERATOR.search(file.text(None, "history"))
-    if last is None or not last["groups"]:
-        return False
-    return bool(np.ptp(axis.stamps) < (DAY if last["groups"] == "dhour" else 366 * DAY))
 
 
 def _span_their_snapshots(axis: TimeAxis, bounds: Ints) -> bool:
@@ -150,23 +110,6 @@ def in_their_leap_year(axes: list[TimeAxis], units: str) -> list[TimeAxis]:
 def _shifted(axis: TimeAxis, by: Ints) -> TimeAxis:
     bounds = None if axis.bounds is None else axis.bounds + by[:, None]
     return replace(axis, stamps=axis.stamps + by, bounds=bounds)
-
-
-def _seasons(file: File, axis: TimeAxis, units: str) -> TimeAxis:
-    """`cdo yseasmean` dates a season by its last record, and leaves no sign but in the history."""
-    if "yseas" not in file.text(None, "history"):
-        return axis
-    with any_year():
-        dates = cftime.num2date(axis.stamps, units, axis.calendar)
-    if all(date.day >= 28 for date in dates):
-        return replace(axis, method="mean") if axis.method in ("", "point") else axis
-    if any(date.month % 3 != 1 for date in dates):
-        raise file.error(
-            "by its history it holds seasons from CDO, which are dated by their last records and "
-            "have no time bounds. Give them bounds, or date each in its middle month: January, "
-            "April, July and October."
-        )
-    return axis
 
 
 def _by_years(axis: TimeAxis, bounds: Ints, units: str, years: int) -> Ints:

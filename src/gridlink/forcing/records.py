@@ -34,6 +34,7 @@ class Record:
     number: int
     method: str = ""
     calendar: str = ""
+    is_doubtful: bool = False
 
     def __str__(self) -> str:
         return f"record {self.number} of {self.field.path}"
@@ -55,9 +56,8 @@ def records_of(field: StoredField, axis: TimeAxis) -> list[Record]:
             "them was shifted, shift the other too."
         )
     rows = np.column_stack([times, ends]).tolist()
-    return [
-        Record(t, a, b, field, n, axis.method, axis.calendar) for n, (t, a, b) in enumerate(rows)
-    ]
+    labels = axis.method, axis.calendar, axis.is_doubtful
+    return [Record(t, a, b, field, n, *labels) for n, (t, a, b) in enumerate(rows)]
 
 
 def placed(
@@ -78,6 +78,7 @@ def placed(
         own = by_variable.get(records[0].field.variable)
         if not (own or stamped):
             _refuse_seasons(records, units)
+            _refuse_doubtful(records, units)
         records = [_as_stated(record, own) for record in records]
         found.append(_with_intervals(records, own or stamped, units))
     return found
@@ -138,6 +139,25 @@ def _refuse_seasons(records: list[Record], units: str) -> None:
         )
 
 
+def _refuse_doubtful(records: list[Record], units: str) -> None:
+    """Only at the middle of its interval does a mean stand where a snapshot would."""
+    first, times = records[0], np.array([record.time for record in records])
+    if len(records) < 2 or first.field.step_type or not any(r.is_doubtful for r in records):
+        return
+    if all(abs(r.begin + r.end - 2 * r.time) < (r.end - r.begin) / 8 for r in records):
+        return
+    with any_year():
+        dates = cftime.num2date(times, units, first.calendar)
+    if first.begin < first.end or not _is_in_the_middle(dates, int(np.diff(times).min())):
+        name = first.field.variable
+        raise ConfigError(
+            f"{first.field} may be a climatology, and does not show whether its records are "
+            f"snapshots or means. For snapshots, give --stamped {name}=instant. For means, say "
+            f"where each is dated in its interval: --stamped {name}=start, middle or end. CDO "
+            "dates a mean of snapshots at the end."
+        )
+
+
 def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) -> list[Record]:
     """Gives bounds to means that have none. Only a stamp in the middle shows where they lie."""
     bare = [r for r in records if r.begin == r.end and r.is_statistic]
@@ -146,10 +166,8 @@ def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) 
     times = np.array([record.time for record in bare])
     dates = cftime.num2date(times, units, bare[0].calendar)
     steps = np.diff(times)
-    months = round(steps.min() / _DAY / 30) if steps.min() >= 28 * _DAY else 0
-    if months and not 28 * months <= steps.min() / _DAY <= 31 * months:
-        months = 0
-    if not (stamped or _is_in_the_middle(dates, int(steps.min()), months)):
+    months = _months_in(int(steps.min()))
+    if not (stamped or _is_in_the_middle(dates, int(steps.min()))):
         raise ConfigError(
             f'{bare[0].field.path}: "{bare[0].field.variable}" is a {bare[0].method} over time, '
             "but has no time bounds to say over which. Say where in its interval each record is "
@@ -170,8 +188,14 @@ def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) 
     return sorted((moved.get(r.time, r) for r in records), key=lambda record: record.time)
 
 
-def _is_in_the_middle(dates: Any, step: int, months: int) -> bool:
-    if months == 12:
+def _months_in(step: int) -> int:
+    """0 unless it is a whole number of them."""
+    months = round(step / _DAY / 30)
+    return months if 28 * months <= step / _DAY <= 31 * months else 0
+
+
+def _is_in_the_middle(dates: Any, step: int) -> bool:
+    if (months := _months_in(step)) == 12:
         return all((6, 29) <= (date.month, date.day) <= (7, 3) for date in dates)
     if months:
         return all(14 <= date.day <= 17 for date in dates)
@@ -182,7 +206,8 @@ def _is_in_the_middle(dates: Any, step: int, months: int) -> bool:
 def _follows_months(dates: Any, steps: Any, months: int, share: float) -> bool:
     """False for a fixed interval such as 30 days, whose stamps drift through the months."""
     firsts = np.array([_in_months(date) - share * months for date in dates])
-    if abs(firsts - firsts.round()).max() > 0.125:
+    slack = 0.25 if share == 1 else 0.125  # A month's last weekly snapshot may be a week early.
+    if abs(firsts - firsts.round()).max() > slack:
         return False
     keeps_its_day = len({d.day for d in dates}) == 1 or all(d.day == d.daysinmonth for d in dates)
     return keeps_its_day or share == 0.5 or bool(np.ptp(steps) or steps[0] % _DAY)

@@ -39,6 +39,8 @@ class TimeAxis:
     is_climatology: bool = False
     """Whether the file says so. Its bounds then span all the years or days that went into it."""
     over_days: bool = False
+    is_doubtful: bool = False
+    """It may be a climatology, and does not say whether it has means or snapshots."""
 
 
 def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) -> TimeAxis:
