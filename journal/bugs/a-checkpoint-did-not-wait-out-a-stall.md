@@ -19,6 +19,7 @@ put raised `NotSaved`, and blamed missing brokers. Nothing was lost, and the cal
 next, and no holder was at work that could tell the ranks. Not to move it would delay recovery from one stuck disk. So the next holder
 [first writes one block](disks7-03-stall-of-every-disk.md), as it already did for a shard in memory. That costs such a move one small write.
 
-**Left, as `core10/02`.** Another tester (a model) stalled the whole run folder. A checkpoint also needs the coordinator's records, and still raises
-`NotSaved` after `lost`. It can be made again. A fix needs a coordinator that tells of its own stall while the other seeds try to replace it, and was
-not tried. The test is in `tests/known_issues/test_disks.py`.
+**A third, for `core10/02`.** Another tester (a model) stalled the whole run folder. A checkpoint also needs the coordinator's records, and still raised
+`NotSaved` after `lost`. The coordinator now tells the rank of the stall once a second. Each notice renews the rank's patience only once, so a coordinator
+that then dies is missed as before. With etcd there are no notices, since a stall cannot be told from a lost quorum. The tests are in
+`tests/runs/test_slow_is_not_lost.py`.

@@ -15,8 +15,8 @@ was paused. After a stop it tells the run nothing, and it does `down` only on it
 **The wait.** To end them at once would cut short a model that has caught `RunStopped` and writes its files. The tester's script allows 30 s, and
 the default `lost` is 60 s, so that half of it holds only with a shorter `lost`.
 
-**Left.** A `--share` machine still waits for a rank that hangs (`tests/known_issues/test_shares.py`). It has no last status, so it cannot tell
-that rank from one that has closed and is writing its results. Nor can `run`, if `down` got no status. Neither stops the next job.
+**With `--share`.** A machine has no last status, so it could not tell a rank that hangs from one that has closed and is writing its results. The
+request to stop now says whether some rank had not closed, and every machine hears that. If `down` got no status, they wait, and so does `run`.
 
 **Cost.** A model that takes longer than `timeouts.lost` to exit after `RunStopped` gets SIGTERM. It did before too, once any other task had exited.
 

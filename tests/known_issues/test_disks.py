@@ -1,14 +1,11 @@
 """Open bugs that show after a power cut, or while disks stall."""
 
-import sqlite3
 import subprocess
-from concurrent.futures import wait
-from contextlib import closing
 
 import gridlink
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.mishaps import cut_power, stored
-from tests.runs.stories import Pending, exchange, pair, put, table, values
+from tests.runs.stories import exchange, put, values
 from tests.runs.test_digest_comes_first import EVERY_BROKER, begin, mend, restart, spoil  # noqa: F401
 from tests.runs.test_old_disk_beside_a_bad_one import SYNCED, crash, cut_short, recorded_mark, wipe
 
@@ -53,15 +50,3 @@ def test_a_new_run_from_a_folder_with_two_bad_disks_does_not_go_back_in_silence(
     subprocess.run(["cp", "-aT", run.dir, branch.dir], check=True)
     got = outcome(lambda: branch.up().link("ocean").next_time("out"))
     promised(isinstance(got, gridlink.DataLost) or got == 60, f"it goes on from {got}")
-
-
-@open_bug("core10/02")
-def test_a_checkpoint_waits_out_a_stall_of_the_coordinator_s_records(story):
-    run = story(table("timeouts", lost=4) + pair({"checkpoint_every": 20}))
-    exchange(ocean := run.link("ocean"), run.link("air"), 0, 10)
-    with closing(sqlite3.connect(run.folder.store_file)) as records:
-        records.execute("BEGIN IMMEDIATE")
-        wait([held := Pending(ocean.checkpoint, 20)], 30)
-    got = outcome(held.result)
-    ocean.checkpoint(20)
-    promised(got is None, got)

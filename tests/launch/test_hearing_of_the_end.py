@@ -170,3 +170,9 @@ def test_a_machine_whose_broker_is_away_as_the_run_finishes_exits_with_0(held):
     results(others)
     late.resume()
     assert late.wait() == 0, late.output
+
+
+def test_after_down_a_machine_ends_its_rank_that_hangs(held):
+    run, _, machines = held
+    cli("down", "--dir", run.path / "disk0")
+    assert [machine.wait() for machine in machines] == [1] * 4

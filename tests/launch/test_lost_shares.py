@@ -43,13 +43,12 @@ def at_step_6(run):
 def test_a_job_ends_at_the_first_crash_for_a_machine_that_nobody_replaces(start):
     run, _, (*others, doomed) = start(coupled(True), shares(4))
     at_step_6(run)
-    before = sum(machine.output.count("begins at") for machine in others)
     doomed.destroy()
     (run.path / "hold-ocean-6").unlink()
     assert [machine.wait() for machine in others] == [1, 1, 1]
     output = "".join(machine.output for machine in others)
     assert "m3, with --share 3/4, has not answered" in output, output
-    assert output.count("begins at") == before, output
+    assert output.count("begins at") == 3, output
 
 
 def test_all_machines_go_back_when_both_holders_of_a_shard_crash(start):
@@ -85,3 +84,12 @@ def test_the_last_rank_may_work_on_after_its_close_on_a_drained_machine(start):
     wait_until(lambda: cli("drain", "m3", "--dir", run.path / "disk0").returncode == 0)
     (run.path / "hold-viewer-6").unlink()
     results(machines)
+
+
+def test_down_does_not_end_ranks_that_have_all_closed(start):
+    lingers = f"viewer {STEPS} && touch closed && sleep 20 && touch written"
+    run, _, machines = start(LAGGING.replace(f"viewer {STEPS}", lingers), shares(4), "no-hold")
+    wait_until(lambda: (run.path / "closed").exists() and len([*run.path.glob("*.done")]) == 3)
+    cli("down", "--dir", run.path / "disk0")
+    machines[3].wait()
+    assert (run.path / "written").exists()

@@ -78,11 +78,15 @@ def stop(
     """
     patience = min(timeout, _PATIENCE * _size(folder.manifest()))
     progress(folder, patience, via)  # Without a coordinator, give up early.
+    cut_short = bool(failed)
     if keep_status:
         with suppress(Timeout, OSError):
             forget_status(folder)
-            keep(folder, status(folder, patience, via))
-    request, look = m.Stop(1, failed, finished), timeout / 3
+            keep(folder, last := status(folder, patience, via))
+            own = folder.manifest().run.components.keys()
+            needed = own - {each.name for each in last.components if each.detached}
+            cut_short |= any(r.component in needed and r.state != "closed" for r in last.ranks)
+    request, look = m.Stop(1, failed, finished, cut_short), timeout / 3
     _ask(folder, request, look, via, lambda: _at_work(folder, timeout - look, via))
 
 
@@ -167,14 +171,14 @@ def standby(
     return reply if isinstance(reply, m.SpareAssignment) else None
 
 
-def await_end(folder: RunFolder, seed: str, asker: int, timeout: float, life: int = 0) -> bool:
-    """Whether the run, once it stops, has finished. Only an asker's last question is answered."""
+def await_end(folder: RunFolder, seed: str, asker: int, timeout: float, life: int = 0) -> m.Ended:
+    """How the run ends, once it stops. Only an asker's last question is answered."""
     with calling(folder) as caller:
         for _ in caller.attempts(timeout, timeout, pause=_SECOND_OPINION / 5):
             caller.send(seed, m.AwaitEnd(1, asker, life))
         caller.wait(0)  # The answer may have come while this process was frozen.
     if isinstance(caller.reply, m.Ended):
-        return caller.reply.finished
+        return caller.reply
     raise Timeout(f"The run has not stopped in {timeout:g} s.")
 
 

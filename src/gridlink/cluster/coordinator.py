@@ -27,6 +27,7 @@ from gridlink.cluster.agreement import Agreement, differs
 from gridlink.cluster.backlogs import Backlogs
 from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.changeover import Changeovers
+from gridlink.cluster.diagnosis.checkpoint_answers import CheckpointAnswers
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import progress
 from gridlink.cluster.disk_tests import DiskTests
@@ -85,6 +86,7 @@ class Coordinator:
         )
         self._stopping = Stopping(self.view, records, self._brokers, self._publish)
         self._vacancies = Vacancies(self.view, self._brokers, self._registry, self._apart)
+        self._checkpoints = CheckpointAnswers(env, spec, records, self._apart)
         self._backlogs = Backlogs(self._brokers)
         self._disk_tests = DiskTests(self._brokers)
         self._namesakes = Namesakes(self._brokers, self.receive, spec.lost)
@@ -356,7 +358,7 @@ class Coordinator:
         elif isinstance(request, m.RegisterRank):
             reply = registry.claim(request)
         elif isinstance(request, m.CommitCheckpoint):
-            return self._records.hurry(partial(broker.peer.send, registry.mark(request)))
+            return self._checkpoints.answer(broker.peer, registry.mark(request))
         elif isinstance(request, m.AttachGuest):
             reply = registry.admit(request)
         elif isinstance(request, m.AwaitGuestStart):
@@ -491,6 +493,7 @@ class Coordinator:
         self._slow.tick()
         if self._brokers.ticks % 10 == 0:
             self._answer_spares()
+            self._checkpoints.tell_of_stall()
         ticks, size = self._brokers.ticks, len(self.view.placements)
         routine = ticks % (10 if ticks < 100 else 10 * beat_seconds(size)) == 0
         if self._brokers.changed or routine or self._early or self.view.run.waking:
@@ -612,7 +615,8 @@ class Coordinator:
         failure = self._stopping.failure if run.finished else None
         while self._awaiting_end and run.stopping and (self._stopping.over or not run.finished):
             _, (broker, ticket) = self._awaiting_end.popitem()
-            reply = m.Failed(ticket, failure) if failure else m.Ended(ticket, run.finished)
+            ended = m.Ended(ticket, run.finished, run.cut_short)
+            reply = m.Failed(ticket, failure) if failure else ended
             self._records.after(partial(broker.peer.send, reply))
 
     def _finish_stopping(self) -> None:

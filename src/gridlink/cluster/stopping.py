@@ -93,7 +93,7 @@ class Stopping:
             return
         request = self.request
         run = replace(view.run, stopping=True, failed=request.failed, finished=request.finished)
-        self._publish("run", replace(run, job=None))
+        self._publish("run", replace(run, cut_short=request.cut_short, job=None))
         brokers.changed = True
 
     def finish(self) -> None:

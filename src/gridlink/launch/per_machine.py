@@ -22,6 +22,7 @@ from gridlink.launch.broker_process import BrokerProcess
 from gridlink.launch.crash_report import RunFailed
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.local import START_TIMEOUT, STOP_TIMEOUT
+from gridlink.launch.stop_note import StopNote
 from gridlink.launch.supervision.end_watch import EndWatch
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import BrokerInfo, RunFolder
@@ -129,6 +130,8 @@ class PerMachineLauncher(Launcher):
         self._told: tuple[int, dict[str, int]] | None = None
         """The broker's life and the restarts with which this machine last said it had finished."""
         self._end = EndWatch(folder)
+        self._leave_at = inf
+        """When it ends the ranks that have not noticed a stop."""
         self._next_knock = 0.0
         self._unanswered_knocks: list[float] = []
 
@@ -171,6 +174,11 @@ class PerMachineLauncher(Launcher):
             self._end.start()
         if self._broker_process.has_left and not self.folder.stopped_file.exists():
             self._end.start(self._card.life)
+        note = stop_note.read(self.folder) if self._broker_process.has_left else StopNote()
+        if note.cut_short or self._end.cut_short:
+            self._leave_at = min(self._leave_at, time.monotonic() + self.run.lost)
+        if time.monotonic() > self._leave_at:
+            raise (RunFailed if note.failed else RunStopped)(_UNFINISHED)
 
     def await_machines(self) -> None:
         """Ranks that started again would only wait for it once more."""

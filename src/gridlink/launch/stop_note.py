@@ -20,11 +20,12 @@ class StopNote(Struct, frozen=True, kw_only=True):
     """The run was stopped because all its ranks had finished."""
     failed: str = ""
     """The machine whose failure or loss stopped the run, if that did."""
+    cut_short: bool = False
 
 
 def of(run: RunRecord) -> StopNote:
     saved = run.saved_in == run.generation
-    return StopNote(saved=saved, finished=run.finished, failed=run.failed)
+    return StopNote(saved=saved, finished=run.finished, failed=run.failed, cut_short=run.cut_short)
 
 
 def read(folder: RunFolder) -> StopNote:

@@ -164,6 +164,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     """The cut at which each later history began. All that is stored says how many it has heeded."""
     finished: bool = False
     """Whether its last stop came because all its ranks had finished."""
+    cut_short: bool = False
+    """Whether some rank is known not to have closed by then."""
     job: Job | None = None
     """Of the supervisors, from their start until the run is stopped."""
 

@@ -124,7 +124,9 @@ class CoordinatorClient:
             self._context.tell(claim)
 
     def answer(self, reply: m.Reply) -> None:
-        if found := self._relayed.pop(reply.ticket, None):
+        if found := self._relayed.get(reply.ticket):
+            if not isinstance(reply, m.Notice):
+                del self._relayed[reply.ticket]
             peer, reply.ticket, _ = found
             peer.send(reply)
 

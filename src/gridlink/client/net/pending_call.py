@@ -38,6 +38,14 @@ class PendingCall(Generic[R]):
     def has_failed(self) -> bool:
         return self.failure is not None
 
+    def is_in_hand(self, may_travel: bool) -> bool:
+        """At each tick. A request's notice lasts for one, since the coordinator may die unseen."""
+        taken, connection = self.taken, self.connection
+        self.taken &= not isinstance(self.message, m.Request)
+        if connection and connection.drained:
+            connection.drained, taken = False, taken or may_travel
+        return taken
+
     def unserved(
         self,
         seconds: float,
@@ -63,7 +71,7 @@ class PendingCall(Generic[R]):
             text = f"this rank's shard cannot go on: {not_back(placement.awaits)}."
         elif at_file_limit:
             text = "this process is at its limit of open files, and cannot dial its brokers."
-        elif stall and isinstance(message, m.Call):
+        elif stall := stall if isinstance(message, m.Call) else self.why:
             text = f"{stall} If they are only slow, raise timeouts.stalled."
         reads = isinstance(message, m.Get | m.GetOldestRead | m.GetCoverage | m.ConfirmLife)
         kind = "PeerLost" if reads else "NotSaved"

@@ -25,6 +25,7 @@ class EndWatch:
         self._started: set[int] = set()
         self.finished: bool | None = None
         """Whether all ranks had finished, once the run is known to have stopped."""
+        self.cut_short = False
         self.unsaved: NotSaved | None = None
         """If they had, but their steps are not all on two disks."""
 
@@ -45,7 +46,8 @@ class EndWatch:
         asker = 1 + secrets.randbits(62)
         while self.finished is None:
             try:
-                self.finished = admin.await_end(self._folder, seed, asker, renew, life)
+                ended = admin.await_end(self._folder, seed, asker, renew, life)
+                self.cut_short, self.finished = ended.cut_short, ended.finished
             except Timeout:
                 pass
             except NotSaved as error:

@@ -189,6 +189,7 @@ class AwaitEnd(Request):
 
 class Ended(Reply):
     finished: bool
+    cut_short: bool
 
 
 class Restart(Request):
@@ -218,6 +219,8 @@ class Stop(Request):
     """The machine whose failure is the reason, if that is it."""
     finished: bool = False
     """All the run's ranks have finished."""
+    cut_short: bool = False
+    """Some rank is known not to have closed."""
 
 
 class GetProgress(Request):
