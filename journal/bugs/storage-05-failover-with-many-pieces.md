@@ -26,3 +26,6 @@ the turn; neither was tried.
 simulator then missed their moment.
 
 **Later.** A long turn [no longer repeats a failover](scale-02-set-up-passes-for-dead.md#any-long-turn) without end.
+
+A broker now also foresees the turn. It asks for two more seconds of patience for each 250,000 pieces that it holds, up to a quarter of `timeouts.lost`.
+A machine with such a backlog that falls silent is missed that much later.

@@ -29,6 +29,7 @@ def supervised(scenario):
         for name, spec in scenario.run.components.items()
     }
     scenario.run, scenario.guest = replace(scenario.run, components=specs), None
+    scenario.traces = True
     return scenario
 
 
@@ -80,6 +81,19 @@ def test_the_run_goes_back_to_its_checkpoints_whenever_both_holders_die(shard):
 
     for point in range(0, 400, 23):
         assert not play(two_way(), partial(story, point)).beyond
+
+
+def test_a_replay_that_differs_from_a_lost_step_is_refused():
+    def script(world):
+        world.start()
+        after(world, OCEAN, "put", 6)
+        roll_back(world, lose_both_holders(world, HOME).generation, differs=True)
+        world.referee.acknowledged = lambda piece, _, same, __: taken.setdefault(piece, same)
+        after(world, OCEAN, "put", 4)
+
+    taken = {}
+    World(supervised(one_way()), 0).play(script)
+    assert taken[(*OCEAN, 4)] is False
 
 
 def test_a_run_whose_producer_cannot_replay_is_not_rolled_back():

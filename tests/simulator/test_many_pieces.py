@@ -2,7 +2,10 @@
 
 from unittest.mock import patch
 
+import pytest
+
 from gridlink.broker import epoch
+from gridlink.broker.health import long_turns
 from gridlink.broker.replication import state_transfer
 from gridlink.wire import messages as m
 from tests.simulator import faults
@@ -56,3 +59,19 @@ def test_a_failover_copies_a_backlog_a_few_pieces_at_a_time():
         play(one_way(air={"max_behind": 2 * KEPT}, steps=KEPT + 20, pace=0.02), story)
     assert max(asked) <= FEW
     assert thawed_in and "turn" not in thawed_in
+
+
+@pytest.mark.parametrize("large", [False, True])
+def test_a_broker_with_a_large_backlog_is_given_the_time_to_encode_it(large):
+    def story(world):
+        air = after(world, AIR, "get", 1, pause=True)
+        after(world, OCEAN, "put", KEPT)
+        sleep(3)
+        epoch = world.placements()[HOME].epoch
+        faults.pause(world, world.brokers[HOME], 3)
+        sleep(5)
+        assert (world.placements()[HOME].epoch == epoch) == large
+        air.resume()
+
+    with patch.object(long_turns, "PIECES_A_SECOND", KEPT // 3 if large else 10 * KEPT):
+        play(one_way(air={"max_behind": 2 * KEPT}, steps=KEPT + 20, pace=0.02), story)
