@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from gridlink.config.coupling import Coupling
-from gridlink.grids.arrays import Bools, Ints, distinct, starts_of
+from gridlink.grids.arrays import distinct, starts_of
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.schedule import Route, SendTable
 from gridlink.regrid.sparse_operator import SparseOperator
@@ -38,73 +38,76 @@ def split(
         for rank, size in zip(route.producers, route.sizes, strict=True)
     }
     ranks = sorted(sizes)
-    halves = [_split_field_group(ranks, sizes, of_field_group) for of_field_group in routes]
+    if not ranks:
+        return {}, [None] * len(tables)
+    halves = [_Split(ranks, sizes, of_field_group) for of_field_group in routes]
     before = after = 0
-    for field_group, whole, (own, _) in zip(field_groups(coupling), routes, halves, strict=True):
+    for field_group, whole, half in zip(field_groups(coupling), routes, halves, strict=True):
         before += field_group.row_bytes * sum(len(route.operator.sources) for route in whole)
-        after += field_group.row_bytes * sum(len(route.operator) for route in own)
-    if not ranks or before < GAIN * after or before - after < LEAST_BYTES * len(ranks):
+        after += field_group.row_bytes * sum(len(route.operator) for route in half.own)
+    if before < GAIN * after or before - after < LEAST_BYTES * len(ranks):
         return {}, [None] * len(tables)
     by_rank = {
-        rank: SendTable({}, [own[k] for own, _ in halves], {}) for k, rank in enumerate(ranks)
+        rank: SendTable({}, [half.own[k] for half in halves], {}) for k, rank in enumerate(ranks)
     }
-    return by_rank, [SendTable({}, [rest[k] for _, rest in halves], {}) for k in range(len(tables))]
+    return by_rank, [SendTable({}, [half.rest(k) for half in halves], {}) for k in range(len(tables))]
 
 
-class _Located:
-    """A route's entries, by the place of their rank in the shard and their row in its piece."""
+class _Split:
+    """One field group's routes, end to end, since a dense schedule has hundreds of small ones.
 
-    def __init__(self, ranks: list[int], route: Route) -> None:
-        self.route, operator = route, route.operator
-        starts = starts_of(np.array(route.sizes, np.int64))
-        piece = np.searchsorted(starts, operator.sources, "right") - 1
-        self.owner: Ints = np.searchsorted(ranks, route.producers)[piece].astype(np.int64)
-        self.operator = operator.reading(operator.sources - starts[piece])
-        counts = np.diff(operator.starts)
-        self.first: Ints = self.owner[np.minimum(operator.starts[:-1], len(piece) - 1)]
-        strangers = np.append(0, np.cumsum(self.owner != np.repeat(self.first, counts)))
-        self.own: Bools = (np.diff(strangers[operator.starts]) == 0) & (counts > 0)
-        """For each row: can one rank make it? A running total's count could not be passed on."""
-        if route.unfinished is not None:
-            self.own &= ~route.unfinished
-        self.shared: Bools = np.repeat(~self.own, counts)
-        """For each entry: is it of a row that the broker makes?"""
+    A rank's rows are those that it finishes, route by route, and then its cells of the others.
+    """
 
+    def __init__(self, ranks: list[int], sizes: dict[int, int], routes: list[Route]) -> None:
+        self._routes = routes
+        self._first_row = starts_of(np.array([len(route.operator) for route in routes]))
+        whole = SparseOperator.chained([route.operator for route in routes])
+        counts = np.diff(whole.starts)
+        # A source is one rank's piece, as one route reads it.
+        source_rank = np.searchsorted(ranks, [r for route in routes for r in route.producers])
+        source_start = starts_of(np.array([n for route in routes for n in route.sizes], np.int64))
+        sources_of_route = np.array([len(route.producers) for route in routes])
+        first_source = starts_of(sources_of_route)[:-1]
+        entries_of_route = np.diff(whole.starts[self._first_row])
+        cell = whole.sources + np.repeat(source_start[first_source], entries_of_route)
+        source = np.searchsorted(source_start, cell, "right") - 1
+        whole, owner = whole.reading(cell - source_start[source]), source_rank[source]
 
-def _split_field_group(
-    ranks: list[int], sizes: dict[int, int], routes: list[Route]
-) -> tuple[list[Route], list[Route]]:
-    """A rank's rows are those that it finishes, route by route, and then its cells of the
-    others."""
-    located = [_Located(ranks, route) for route in routes]
-    # Where among its rank's rows each finished row will be, and each cell that the broker needs.
-    places = [np.zeros(len(each.operator), np.int64) for each in located]
-    cells = [np.zeros(len(each.owner), np.int64) for each in located]
-    own = []
-    for k, rank in enumerate(ranks):
-        operators, count = [], 0
-        for each, place in zip(located, places, strict=True):
-            rows = np.flatnonzero(each.own & (each.first == k))
-            place[rows], count = count + np.arange(len(rows)), count + len(rows)
-            operators.append(each.operator.take(rows))
-        entries = [each.shared & (each.owner == k) for each in located]
-        wanted = [each.operator.sources[its] for each, its in zip(located, entries, strict=True)]
-        raw = distinct(np.concatenate(wanted).astype(np.int64))
-        for cell, its, sources in zip(cells, entries, wanted, strict=True):
-            cell[its] = count + np.searchsorted(raw, sources)
-        operator = SparseOperator.chained([*operators, SparseOperator.moving(raw)])
-        own.append(Route([rank], [sizes[rank]], operator))
+        lead = np.append(source, 0)[whole.starts[:-1]]
+        strangers = np.append(0, np.cumsum(source != np.repeat(lead, counts)))
+        is_own = (np.diff(strangers[whole.starts]) == 0) & (counts > 0)
+        for route, first in zip(routes, self._first_row, strict=False):
+            if route.unfinished is not None:  # A running total's count could not be passed on.
+                is_own[first : first + len(route.operator)] &= ~route.unfinished
+        finished, shared = np.flatnonzero(is_own), np.flatnonzero(np.repeat(~is_own, counts))
+        finisher, sharer = source_rank[lead[finished]], owner[shared]
 
-    rest = []
-    for each, place, cell in zip(located, places, cells, strict=True):
-        route = each.route
-        used = np.searchsorted(ranks, route.producers).astype(np.int64)
-        lengths = [len(own[k].operator) for k in used]
-        starts = np.zeros(len(ranks), np.int64)
-        starts[used] = starts_of(np.array(lengths, np.int64))[:-1]
-        moves = SparseOperator.moving((starts[each.first] + place)[each.own])
-        sums = each.operator.reading(starts[each.owner] + cell).take(np.flatnonzero(~each.own))
-        order = np.argsort(np.argsort(~each.own, kind="stable"))
-        operator = moves.followed_by(sums).take(order)
-        rest.append(Route(route.producers, lengths, operator, route.unfinished))
-    return own, rest
+        # Where among its rank's rows each finished row will be, and each cell for the broker.
+        place, cell = np.zeros(len(finished), np.int64), np.zeros(len(source), np.int64)
+        self.own: list[Route] = []
+        for k, rank in enumerate(ranks):
+            rows, entries = finished[its := finisher == k], shared[sharer == k]
+            raw = distinct(wanted := whole.sources[entries].astype(np.int64))
+            place[its] = np.arange(len(rows))
+            cell[entries] = len(rows) + np.searchsorted(raw, wanted)
+            operator = whole.take(rows).followed_by(SparseOperator.moving(raw))
+            self.own.append(Route([rank], [sizes[rank]], operator))
+
+        self._lengths = {own.producers[0]: len(own.operator) for own in self.own}
+        start = starts_of(np.array([*self._lengths.values()])[source_rank])
+        start = start[:-1] - np.repeat(start[first_source], sources_of_route)
+        moves = SparseOperator.moving(start[lead[finished]] + place)
+        sums = whole.reading(start[source] + cell).take(np.flatnonzero(~is_own))
+        self._rest = moves.followed_by(sums).take(np.argsort(np.argsort(~is_own, kind="stable")))
+
+    def rest(self, k: int) -> Route:
+        """What makes the kth route's rows from those of its ranks."""
+        route, rest, (first, end) = self._routes[k], self._rest, self._first_row[k : k + 2]
+        starts = rest.starts[first : end + 1]
+        entries = slice(starts[0], starts[-1])
+        operator = SparseOperator(
+            starts - starts[0], rest.sources[entries], rest.weights[entries], rest.moved[first:end]
+        )
+        lengths = [self._lengths[rank] for rank in route.producers]
+        return Route(route.producers, lengths, operator, route.unfinished)
