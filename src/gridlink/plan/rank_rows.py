@@ -50,7 +50,9 @@ def split(
     by_rank = {
         rank: SendTable({}, [half.own[k] for half in halves], {}) for k, rank in enumerate(ranks)
     }
-    return by_rank, [SendTable({}, [half.rest(k) for half in halves], {}) for k in range(len(tables))]
+    return by_rank, [
+        SendTable({}, [half.rest(k) for half in halves], {}) for k in range(len(tables))
+    ]
 
 
 class _Split:

@@ -1,6 +1,7 @@
 """What a broker tells the coordinator when it surveys the run."""
 
 from collections.abc import Iterable
+from itertools import pairwise
 from typing import Literal
 
 from msgspec import Struct
@@ -41,6 +42,8 @@ class Wait(Struct, array_like=True):
     """It asks those shards what they keep or cover, and so waits for no put."""
     unasked: float = 0.0
     """Of a poll's seconds, those since its last get. It may have been given up."""
+    same_shards: bool = False
+    """They are left out, and are those of the wait before it in its broker's report."""
 
 
 class RankReport(Struct, array_like=True):
@@ -120,13 +123,37 @@ class Health(Struct, array_like=True):
     votes: bool | None = None
 
 
+def _waits(ranks: Iterable[RankReport]) -> list[Wait]:
+    return [wait for rank in ranks if (wait := rank.wait or rank.poll)]
+
+
+def omit_repeated_shards(ranks: Iterable[RankReport]) -> None:
+    """On a dense schedule, all of a machine's ranks wait for the same hundreds."""
+    for wait, before in pairwise(reversed(_waits(ranks))):
+        if wait.shards == before.shards:
+            wait.shards, wait.same_shards = [], True
+
+
+def restore_repeated_shards(ranks: Iterable[RankReport]) -> None:
+    for before, wait in pairwise(_waits(ranks)):
+        if wait.same_shards:
+            wait.shards = before.shards
+
+
 def merge_wait_edges(wait_edges: list[WaitEdge]) -> list[WaitEdge]:
-    """At a start, every shard waits for every absent rank. That must be looked into only once."""
-    alike: dict[tuple[object, ...], WaitEdge] = {}
+    """So that a long list of ranks is looked into only once.
+
+    At a start, every shard waits for every absent rank. On a dense schedule, every rank waits for
+    every shard.
+    """
+    by_blockers: dict[tuple[object, ...], WaitEdge] = {}
     for edge in wait_edges:
-        first = alike.setdefault(
-            (edge.coupling, edge.call, edge.time, edge.overdue, *edge.blockers), edge
-        )
-        if first is not edge:
+        call = edge.coupling, edge.call, edge.time, edge.overdue
+        if (first := by_blockers.setdefault((call, *edge.blockers), edge)) is not edge:
             first.waiters += edge.waiters
-    return list(alike.values())
+    by_waiters: dict[tuple[object, ...], WaitEdge] = {}
+    for (alike, *blockers), edge in by_blockers.items():
+        edge.waiters.sort()
+        if (first := by_waiters.setdefault((alike, not blockers, *edge.waiters), edge)) is not edge:
+            first.blockers += edge.blockers
+    return list(by_waiters.values())

@@ -6,7 +6,14 @@ from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.replica import Replica
 from gridlink.broker.sessions import RankSession, Waiting
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.wire.report import BRIEF, RankReport, Wait, WaitEdge, merge_wait_edges
+from gridlink.wire.report import (
+    BRIEF,
+    RankReport,
+    Wait,
+    WaitEdge,
+    merge_wait_edges,
+    omit_repeated_shards,
+)
 
 _IDLE = 1.0
 """Seconds without a call, after which a rank's process is looked at."""
@@ -71,6 +78,7 @@ def report(
             found.reason = "stopped by a signal or a debugger" if stopped else session.reason
         if member or found.away == 0:
             ranks.append(found)
+    omit_repeated_shards(ranks)
     return ranks, merge_wait_edges(wait_edges)
 
 

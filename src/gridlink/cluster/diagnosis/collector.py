@@ -11,7 +11,7 @@ from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.wire import messages as m
-from gridlink.wire.report import Pace, RankReport, merge_wait_edges
+from gridlink.wire.report import Pace, RankReport, merge_wait_edges, restore_repeated_shards
 from gridlink.wire.status import Cause, Status
 
 _REST = 0.25
@@ -75,6 +75,7 @@ class WaitCollector:
     def collect(self, broker: Broker, answer: m.WaitReport) -> None:
         broker.health = answer.health
         if self._asked is not None and answer.round == self._round:
+            restore_repeated_shards(answer.ranks)
             self._answers[broker] = answer
             self._asked.discard(broker)
             if not self._asked:

@@ -185,8 +185,8 @@ class WaitForGraph:
         """A wait that no rank explains lies with the brokers."""
         coupling = self._view.couplings.get(f"{key[0]}.{wait.name}")
         other = coupling.producer if coupling else None
-        for shard in wait.shards:
-            if shard in self._unserved:
+        if self._unserved:
+            for shard in filter(self._unserved.__contains__, wait.shards):
                 self._needs[key].append(self._shard_root(shard, other, wait.time))
         if not self._needs[key] and (stalled := self._judge.stalled):
             shard = next((each for each in wait.shards if each in stalled), min(stalled))
