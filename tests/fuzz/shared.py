@@ -55,7 +55,7 @@ def segments(_folder):
             slot, time = rank.take_slot(512, ()), step * stream.period
             put = m.Put("out", time, slot, 128, 64, bytes(16), [(1, 64, 128)], True)
             assert rank.commit(put)
-        entry = layout._COMMIT_RING + 2 * dice.randrange(count)
+        entry = layout._COMMIT_RING + 4 * dice.randrange(count)
         at, size = rank.words[entry], rank.words[entry + 1]
         if dice.random() < 0.4:
             rank.words[dice.choice((layout._COMMITS, entry, entry + 1))] = dice.choice(_WORDS)

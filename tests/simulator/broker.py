@@ -27,6 +27,7 @@ from gridlink.wire.segment import Segment
 from gridlink.wire.sockets import SILENCE
 from tests.simulator import audit
 from tests.simulator.clock import Process
+from tests.simulator.courier import CourierThread, Way
 from tests.simulator.lines import LineThread, WriterThread
 from tests.simulator.memory import Memory
 
@@ -75,6 +76,8 @@ class Broker(Process):
         )
         for address in (self.card.address, local_address(life)):
             world.network.listeners[address] = self, "", partial(Peer, self)
+        self.courier_thread = CourierThread(self)
+        self.courier = self.courier_thread.courier
         self.inbox = Inbox(Memory())
         run, digests = world.scenario.run, disk.digests if world.scenario.traces else None
         self.node = Node(self, run, self.card, disk, store, digests=digests, marks=disk.marks)
@@ -89,10 +92,12 @@ class Broker(Process):
 
     def turn(self, action=lambda: None):
         self.lines.take_in()
+        self.courier.take_in()
         self.landed.clear()
         for reader in list(self.late_readers):  # They run on during a turn.
             reader.read()
         action()
+        self.courier_thread.heed_bell()
         self.rouse()
 
     def rouse(self):
@@ -158,6 +163,7 @@ class Broker(Process):
         """The writes that were under way are cut short."""
         self.had = audit.commits(self) if self.alive else self.had
         super().kill(abruptly)
+        self.courier_thread.end()
         self._world.network.listeners.pop(local_address(self.card.life), None)
         writes, self._writes, self.disk.tearing = self._writes, {}, True
         for job in writes:
@@ -175,7 +181,7 @@ class Broker(Process):
 class Peer:
     def __init__(self, broker, end, memory=None):
         self._broker, self._end = broker, end
-        self.closed = False
+        self.closed, self._way = False, None
         self.segment = None if memory is None else Segment(memory)
         self.silent_for = 0.0
         self._line = None
@@ -196,6 +202,11 @@ class Peer:
 
     outlast = probe_rarely
 
+    def lane(self):
+        if not (self._way or self.closed):
+            self._way = Way(self._broker, self, self._end)
+        return None if self.closed else self._way.lane
+
     def silence(self):
         end = self._end
         cut = end._network.severed(end.machine, end.other.machine)
@@ -210,10 +221,14 @@ class Peer:
                 self._line.retire()
             self.closed, self.segment = True, None
             self._end.hang_up(abruptly=True)
+            if self._way:
+                self._way.close()
             self._broker.later(0, partial(self._broker.node.closed, self))
 
     def _read(self):
-        if self._end.inbox and not self.closed:
+        if self._way:
+            self._end.arrived()
+        elif self._end.inbox and not self.closed:
             self.deliver(*self._end.read())
 
     def deliver(self, message, body):

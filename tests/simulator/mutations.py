@@ -69,7 +69,7 @@ def far_acknowledges_repeats(real, far, peer, put, body):
 @around(Segment, "pin")
 def unpinned_slots(real, segment, put):
     real(segment, put)
-    return segment._memory.view(put.slot, put.size), {}
+    return segment.memory.view(put.slot, put.size), {}
 
 
 @around(state_transfer, "thaw")

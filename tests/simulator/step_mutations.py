@@ -17,6 +17,7 @@ from gridlink.client.getting.read_cursor import ReadCursor
 from gridlink.client.net.session import Session
 from gridlink.client.putting.output import Output
 from gridlink.wire import messages as m
+from gridlink.wire.courier.core import Lane
 from gridlink.wire.segment import RankSegment, Segment
 from tests.simulator.mutations import around
 
@@ -68,9 +69,19 @@ def far_pins_nothing(real, *_):
 
 
 @around(NearHolder, "_entry")
-def entries_overtake_commits(real, near, *entry):
+def _entries_take_no_commits(real, near, *entry):
     with patch.object(near, "_take_commits"):
         real(near, *entry)
+
+
+@around(Lane, "put_off")
+def _no_ring_is_put_off(real, *_):
+    """Or an earlier put's ring may happen to bring the commit in."""
+
+
+def entries_overtake_commits(monkeypatch):
+    _entries_take_no_commits(monkeypatch)
+    _no_ring_is_put_off(monkeypatch)
 
 
 @around(ShardState, "wire")

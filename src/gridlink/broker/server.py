@@ -8,6 +8,7 @@ import resource
 import secrets
 import signal
 import socket
+import threading
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -31,6 +32,7 @@ from gridlink.errors import ConfigError
 from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import sockets, transport
 from gridlink.wire.body import Body
+from gridlink.wire.courier.core import Courier
 from gridlink.wire.env import Peer, Pool
 from gridlink.wire.folder import FORMAT, BrokerInfo, RunFolder, local_address, slurm_job
 from gridlink.wire.identity import Identity
@@ -159,6 +161,10 @@ class Server:
         self.line_threads = LineThreads(self.poller)
         self.lines = self.line_threads.lines
         self.inbox = Inbox(SharedMemory.create())
+        self.courier = Courier()
+        self.poller.begin_turn.append(self.courier.take_in)
+        self.poller.add_bell(self.courier.bell.descriptor)
+        threading.Thread(target=self.courier.run, name="courier", daemon=True).start()
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run)
@@ -296,6 +302,7 @@ class Server:
                 connection.flush()
                 connection.close()
                 connection.flush()
+        log.info("the courier took %d rings, sent %d bundles and landed %d", *self.courier.counts)
         with suppress(OSError, ConfigError):  # A job may end before the first look at the folder.
             self._stamp(self._is_upgraded())
         for pool in self._pools.values():

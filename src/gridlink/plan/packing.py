@@ -31,9 +31,9 @@ class Packer:
             blocks.size_of([pick.width_out for pick in field_group.packing], len(route.operator), 8)
             for field_group, route in self._routes
         )
-        self.reads_one_piece = all(
-            len(route.producers) == 1 and not field_group.preparation
-            for field_group, route in self._routes
+        self.prepares = any(field_group.preparation for field_group, _ in self._routes)
+        self.reads_one_piece = not self.prepares and all(
+            len(route.producers) == 1 for _, route in self._routes
         )
         """If so, a put's own pass can run its programs."""
 

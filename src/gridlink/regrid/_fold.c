@@ -134,8 +134,8 @@ static bool open_fold(Fold *fold, PyObject *before, PyObject *pieces, size_t pla
             keys[p * length + k] = piece->planes[pick.source].mask;
         }
     }
-    Header *head = &fold->total.head;
-    *head = (Header){.planes = planes, .rows = fold->pieces->head.rows, .steps = count, .mask_width = 8};
+    Head *head = &fold->total.head;
+    *head = (Head){.planes = planes, .rows = fold->pieces->head.rows, .steps = count, .mask_width = 8};
     if (before != Py_None) {
         if (!open_block(&fold->arena, before, fold->before = fold->pieces + count)) return false;
         if (fold->before->head.rows != head->rows || fold->before->head.planes != planes ||

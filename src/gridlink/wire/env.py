@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Literal, Protocol, TypeVar
 
 from gridlink.wire.body import Body
+from gridlink.wire.courier.core import Courier, Lane
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.inbox import Inbox
 from gridlink.wire.lines import Line, Lines, Taken, Writer
@@ -44,6 +45,9 @@ class Peer(Protocol):
     def outlast(self, seconds: float) -> None:
         """Go on probing through a silence of so long."""
 
+    def lane(self) -> Lane | None:
+        """By which the courier may use it. None if it is closed, or under TLS."""
+
     def silence(self) -> float:
         """Seconds since the other machine last answered. Infinite once it has closed."""
 
@@ -54,6 +58,7 @@ class Peer(Protocol):
 class Env(Protocol):
     """No timer, job or dial calls back before the call that asks for it has returned."""
 
+    courier: Courier
     inbox: Inbox
     lines: Lines
 

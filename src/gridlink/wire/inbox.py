@@ -46,8 +46,12 @@ class Inbox:
         return array
 
     def offset_of(self, array: Buffer) -> int | None:
-        lent = self._lent.get(id(array))
-        return lent[0] if lent else None
+        """Of an array that was lent, or a slice of one."""
+        if lent := self._lent.get(id(array)):
+            return lent[0]
+        if array.base is not None and (lent := self._lent.get(id(array.base))):
+            return lent[0] + array.ctypes.data - array.base.ctypes.data
+        return None
 
 
 class Board:
@@ -74,6 +78,10 @@ class Board:
     def shows(self, time: int) -> bool:
         return self._times[ordinal(self._every, time) % self._lines] == time
 
+    def line(self, time: int) -> Buffer:
+        start = 8 * self._width * (ordinal(self._every, time) % self._lines)
+        return self.memory[start : start + 8 * self._width]
+
     def put_up(self, time: int) -> None:
         line = ordinal(self._every, time) % self._lines
         if (earlier := self._times[line]) is not None:
@@ -99,9 +107,9 @@ class Board:
 
     def stamp(self, time: int, group: int, state: int) -> None:
         words, at = self._words, ordinal(self._every, time) % self._lines * self._width + 1 + group
-        awaited = words[at] & STATE == PENDING
-        words[at] = next(self._inbox.stamps) | state
-        if awaited:
+        if (before := words[at] & STATE) != state:
+            words[at] = next(self._inbox.stamps) | state
+        if before == PENDING:
             words.wake(at)
 
     def is_ready(self, time: int, group: int) -> bool:

@@ -67,6 +67,9 @@ class CallerChannel(Channel):
     def queue(self, message: Message, body: Body | None = None, /) -> None:
         super().queue(replace(message, token="") if type(message) is Hello else message, body)
 
+    def is_between_frames(self) -> bool:
+        return self.trusted and super().is_between_frames()
+
     def flush(self) -> bool:
         """Messages wait for the answer. They count as sent: room in the socket is no help."""
         if self.trusted:

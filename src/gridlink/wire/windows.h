@@ -1,27 +1,11 @@
-/* A file that is mapped in several windows, end to end, and arrays over places in it.
- *
- * With cold caches, numpy takes several microseconds to make each such array from Python.
- */
-
-enum { MOST_WINDOWS = 128 };
-
-typedef struct {
-    PyObject_HEAD
-    int count;
-    struct {
-        int64_t end;
-        char *memory;
-        PyObject *view;
-        bool writable;
-    } window[MOST_WINDOWS];
-} Windows;
+/* Arrays over places in shared memory. With cold caches, numpy takes several microseconds to make
+ * each from Python. */
+#include "mapping.h"
 
 static void windows_free(Windows *self) {
     while (self->count) Py_DECREF(self->window[--self->count].view);
     Py_TYPE(self)->tp_free(self);
 }
-
-static int64_t end_of(const Windows *self, int count) { return count ? self->window[count - 1].end : 0; }
 
 static PyObject *mapped(Windows *self, void *unused) { return PyLong_FromLongLong(end_of(self, self->count)); }
 
@@ -31,7 +15,8 @@ static PyObject *add_window(Windows *self, PyObject *memory) {
     if (!view) return NULL;
     const Py_buffer *buffer = PyMemoryView_GET_BUFFER(view);
     int64_t end = end_of(self, self->count) + buffer->len;
-    self->window[self->count++] = (typeof(*self->window)){end, buffer->buf, view, !buffer->readonly};
+    self->window[self->count] = (typeof(*self->window)){end, buffer->buf, view, !buffer->readonly};
+    self->count++;
     Py_RETURN_NONE;
 }
 
@@ -42,10 +27,8 @@ static PyObject *array_at(Windows *self, int64_t offset, npy_intp size, PyObject
         if (!none) return NULL;
         Py_DECREF(none);
     }
-    int k = 0;
-    while (k + 1 < self->count && self->window[k].end <= offset) k++;
-    if (!self->count || offset < 0 || size < 0 || size > self->window[k].end - offset)
-        return PyErr_Format(PyExc_ValueError, "no such place in shared memory");
+    int k = window_of(self, offset, size);
+    if (k < 0) return PyErr_Format(PyExc_ValueError, "no such place in shared memory");
     if (owner && !(PyArray_Check(owner) && PyArray_BASE((PyArrayObject *)owner) == self->window[k].view))
         return PyErr_Format(PyExc_ValueError, "a place lies in another window than its owner");
     char *memory = self->window[k].memory + (offset - end_of(self, k));

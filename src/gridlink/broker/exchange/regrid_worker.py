@@ -123,10 +123,10 @@ class RegridWorker:
                 )
             self._serve(fetcher, read)
 
-    def _answered(self, read: PendingRead, answer: m.Bundle | m.Refusal) -> None:
+    def _answered(self, read: PendingRead, _: str, refusal: m.Refusal | None) -> None:
         assert self.fetcher is not None
-        if type(answer) is m.Refusal:
-            self._refuse(read.time, answer.ranks, answer.failure)
+        if refusal:
+            self._refuse(read.time, refusal.ranks, refusal.failure)
         self._serve(self.fetcher, read)
 
     def _serve(self, fetcher: Fetcher, read: PendingRead) -> None:

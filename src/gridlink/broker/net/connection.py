@@ -19,6 +19,7 @@ from gridlink.broker.net.poller import Poller
 from gridlink.wire import sockets
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.channel import Channel, Received, Refused
+from gridlink.wire.courier.core import Courier, Lane
 from gridlink.wire.inbox import Inbox
 from gridlink.wire.lines import Line, Taken, Writer
 from gridlink.wire.messages import Bundle, Hello, Message, Okay, Put
@@ -35,6 +36,7 @@ _PATIENCE_MS = 1
 
 
 class Owner(Protocol):
+    courier: Courier
     poller: Poller
     readers: BodyReaders
     line_threads: LineThreads
@@ -48,6 +50,7 @@ class Owner(Protocol):
 
 class Connection:
     __slots__ = (
+        "_lane",
         *("_channel", "_descriptor", "_network", "_owner", "_poller", "_queued", "_reading"),
         *("_received", "_sending", "_shared", "_watched", "closed", "segment", "silent_for"),
         *("_deferred", "_line"),
@@ -58,6 +61,7 @@ class Connection:
         self.closed = self._queued = self._deferred = False
         self.segment: Segment | None = None
         self.silent_for = 0.0
+        self._lane: Lane | None = None
         self._channel = channel = owner.channel_of(sock, expect)
         self._descriptor, self._network = channel.number, channel.sock.family != socket.AF_UNIX
         self._shared = False
@@ -103,6 +107,8 @@ class Connection:
         if events != EPOLLOUT:
             with self._reading:
                 try:
+                    if self._lane and self._lane.is_lent:
+                        return True
                     if channel.gate is None:
                         self._received += channel.receive()
                     elif not self.closed:
@@ -113,6 +119,8 @@ class Connection:
             self._watched = 0
         elif channel.lent:
             self._owner.readers.lent[self._descriptor] = self._reclaim
+            return True
+        elif self._lane and self._lane.is_wanted:
             return True
         return self._shared or channel.must_answer or events & EPOLLOUT != 0
 
@@ -151,14 +159,51 @@ class Connection:
                 return self._line.native.send(b"".join(parts))
             events = 0 if channel.lent else EPOLLIN
             try:
-                events |= 0 if channel.flush() else EPOLLOUT
+                events |= 0 if self._flush_channel() else EPOLLOUT
             except OSError as error:
                 channel.give_up_sending()
                 self._note_silence(error)
+            if self._lane and self._leave_to_courier(self._lane):
+                events &= ~EPOLLIN
             if events != self._watched:
                 self._watched = events
                 with suppress(FileNotFoundError):  # It is being closed.
                     self._poller.watch(self._descriptor, events, self._shared)
+
+    def lane(self) -> Lane | None:
+        if self.closed or inf > self._channel.BULK:
+            return None
+        if self._lane is None:
+            read = partial(self._poller.soon, self._take_from_courier)
+            flush = partial(self._poller.flush_soon, self)
+            self._lane = Lane(self._owner.courier, self._channel.sock, read, flush)
+        return self._lane
+
+    def _flush_channel(self) -> bool:
+        """The courier may send only while this has nothing to."""
+        channel, lane = self._channel, self._lane
+        if not (lane and lane.sends):
+            return channel.flush()
+        if rest := lane.allow_sending(False):
+            channel.unsent.insert(0, rest)
+        lane.allow_sending(is_flushed := channel.flush())
+        return is_flushed
+
+    def _leave_to_courier(self, lane: Lane) -> bool:
+        if lane.is_wanted:
+            with self._reading, suppress(OSError):
+                if not (self._received or self._channel.lent) and self._channel.is_between_frames():
+                    lane.lend()
+        return lane.is_lent
+
+    def _take_from_courier(self) -> None:
+        if self._lane and not self.closed:
+            try:
+                with self._reading:
+                    self._lane.take_back()
+            except OSError as error:
+                return self._fail(error)
+            self.deliver(self.read(EPOLLIN))
 
     def close(self) -> None:
         if not self.closed:
@@ -199,6 +244,8 @@ class Connection:
 
     def _close_channel(self) -> None:
         """A socket that is lent comes back once it is shut down, and is closed then."""
+        if lane := self._lane:
+            lane.close()
         with self._reading, suppress(OSError):
             if self._channel.lent or (self._line and not self._line.ended):
                 self._channel.sock.shutdown(socket.SHUT_RDWR)

@@ -28,6 +28,9 @@ class FailedDial:
     def outlast(self, seconds: float) -> None:
         pass
 
+    def lane(self) -> None:
+        pass
+
     def silence(self) -> float:
         return inf
 

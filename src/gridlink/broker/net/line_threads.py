@@ -18,7 +18,7 @@ class LineThreads:
         self._most, self._lent = max(1, poller.threads), 0
         self._readers: list[epoll] = []
         self._writers: dict[Writer, int] = {}
-        poller.begin_turn = self.lines.take_in
+        poller.begin_turn.append(self.lines.take_in)
         poller.add_bell(bell)
 
     def reader(self) -> int:

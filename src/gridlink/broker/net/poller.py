@@ -73,7 +73,8 @@ class Poller:
         self.soon = self._actions.append
         """Runs an action at the end of this turn."""
         self.flush_soon = self._unflushed.append
-        self.begin_turn: Action = lambda: None
+        self.begin_turn: list[Callable[[], object]] = []
+        """Each takes in what some native threads have done."""
 
     def add(self, descriptor: int, socket: Socket) -> None:
         self._sockets[descriptor] = socket
@@ -157,7 +158,8 @@ class Poller:
             if self._stopped:
                 return
             try:
-                self.begin_turn()
+                for take_in in self.begin_turn:
+                    take_in()
             except MemoryError:  # The logic must not go on without what has been answered.
                 log.exception("cannot take in the ranks' calls")
                 return self.stop()

@@ -1,0 +1,67 @@
+"""Where the courier finds the puts of a shard's ranks. An outlet is one output of one rank."""
+
+from collections.abc import Mapping
+from functools import partial
+
+from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.exchange.closes import Closes, Rank
+from gridlink.broker.sessions import RankSession
+from gridlink.broker.state.rank_state import OutputState
+from gridlink.wire import messages as m
+from gridlink.wire.courier.core import Action, Item
+from gridlink.wire.courier.orders import Outlet, order
+from gridlink.wire.segment import Segment
+
+Name = tuple[str, int, str]
+"""A component, a rank and an output."""
+
+
+class Outlets:
+    def __init__(
+        self,
+        epoch: ShardEpoch,
+        closes: Closes,
+        attached: Mapping[Rank, tuple[RankSession, Segment]],
+        take_commits: Action,
+    ) -> None:
+        """The courier has all commits taken in when they complete an order that it cannot serve."""
+        self._state, self._closes, self._attached = epoch.state, closes, attached
+        self._courier = epoch.env.courier
+        self._token = self._courier.listen(lambda _: take_commits())
+        self._outlets: dict[Name, Outlet] = {}
+        self.hidden: dict[Name, set[int]] = {}
+        """The puts still on their way to the disks, which hide later ones too. A new life's puts
+        may overtake them."""
+        self.order = partial(order, self._courier.item, self._token)
+
+    def of(self, name: Name) -> Item:
+        if name not in self._outlets:
+            self._outlets[name] = Outlet(self._courier, name[2])
+            self.aim(name)
+        return self._outlets[name].item
+
+    def taken_in(self, name: Name, stream: OutputState) -> None:
+        """Its slot may be let go of before the courier has seen its commit."""
+        if (outlet := self._outlets.get(name)) and outlet.known[0] < m.ANY:
+            outlet.known[0] = stream.next - 1
+
+    def aim(self, name: Name) -> None:
+        """After any change but a commit."""
+        if outlet := self._outlets.get(name):
+            rank, member = name[:2], self._state.member(*name[:2])
+            last = member.streams[name[2]].next - 1 if member else -1
+            outlet.known[0] = m.ANY if rank in self._closes.ended else last
+            attached = None if name in self.hidden else self._attached.get(rank)
+            outlet.aim(attached[1] if attached else None)
+
+    def aim_rank(self, rank: Rank) -> None:
+        member = self._state.member(*rank)
+        for output in member.streams if member else ():
+            self.aim((*rank, output))
+
+    def review(self) -> None:
+        for name in self._outlets:
+            self.aim(name)
+
+    def seal(self) -> None:
+        self._courier.forget(self._token)

@@ -1,0 +1,56 @@
+from typing import Any, TypeAlias
+
+from numpy.typing import NDArray
+
+from gridlink.regrid.sparse_operator import Program
+from gridlink.wire.shared_memory import SharedMemory
+
+Item: TypeAlias = object
+
+def courier(epoll: object, bell: object, /) -> Item: ...
+def step(courier: Item, for_ever: bool, /) -> bool: ...
+def news(courier: Item, /) -> list[int]:
+    """Each is 16 times an item's token, and the kinds of its news."""
+
+def counts(courier: Item, /) -> tuple[int, int, int]: ...
+def withdraw(item: Item, /) -> bool:
+    """The courier touches it no more. True if it is an order whose bundle was sent."""
+
+def lane(courier: Item, token: int, socket: object, /) -> Item: ...
+def lend(lane: Item, doorbell: bytes | None, /) -> None:
+    """Raises the error with which the lane came back. With None, it does no more than that."""
+
+def allow_sending(lane: Item, allowed: bool, /) -> bytes:
+    """Gives the rest of any frame that has been sent in part."""
+
+def landing(
+    courier: Item,
+    token: int,
+    names: tuple[bytes, ...],
+    senders: tuple[bytes, ...],
+    ending: bytes,
+    memory: NDArray[Any],
+    offset: int,
+    sizes: NDArray[Any],
+    lacking: NDArray[Any],
+    line: NDArray[Any],
+    /,
+) -> Item: ...
+def stop_stamping(landing: Item, /) -> None: ...
+def outlet(
+    courier: Item, beginning: bytes, known: NDArray[Any], rings: tuple[int, ...], /
+) -> Item: ...
+def aim(outlet: Item, memory: SharedMemory | None, /) -> None: ...
+def order(
+    courier: Item,
+    token: int,
+    time: int,
+    outlets: tuple[Item, ...],
+    lane: Item = ...,
+    text: bytes = ...,
+    plan: int = ...,
+    programs: tuple[Program, ...] = ...,
+    /,
+) -> Item:
+    """It is due when each outlet has its put of this time. The programs take one block from each
+    outlet in turn, and `text` is the bundle's message. If none is sent, the token has news."""

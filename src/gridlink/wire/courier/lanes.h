@@ -1,0 +1,168 @@
+/* Reading borrowed sockets: doorbells, and bundles that have a place to land. */
+
+enum { PEEK = 1024, PENDING = 1, READY = 2, STATE = 3 };
+
+typedef struct { int64_t start, room, groups[]; } Sender;
+
+typedef struct {
+    Item item;
+    PyObject *names, *senders, *ending; /* A bundle's text is its sender's name, any epoch, and the ending. */
+    PyArrayObject *memory, *sizes, *lacking;
+    long long offset;
+    int64_t *line; /* of the board, while it may be stamped */
+} Landing;
+
+typedef struct {
+    Item item;
+    int socket, awaited, error;
+    bool may_send;
+    char doorbell[PEEK], *rest; /* of a frame that the socket has taken in part */
+    size_t doorbell_size, rest_size, lacking, sender;
+    Header header; /* of the bundle that is being read */
+    Landing *landing; /* NULL if that is no longer wanted */
+} Lane;
+
+static int64_t *words_of(PyArrayObject *array) { return PyArray_DATA(array); }
+
+static const Sender *sender_of(const Lane *lane) {
+    return (Sender *)PyBytes_AS_STRING(PyTuple_GET_ITEM(lane->landing->senders, lane->sender));
+}
+
+typedef struct { const uint8_t *at, *end; } Text;
+
+static bool skip(Text *text, PyObject *bytes) {
+    Py_ssize_t size = PyBytes_GET_SIZE(bytes);
+    return text->end - text->at >= size && !memcmp(text->at, PyBytes_AS_STRING(bytes), size) && (text->at += size);
+}
+
+/* One of MessagePack's unsigned integers. Anything else is negative. */
+static int64_t number_in(Text *text) {
+    int kind = text->at < text->end ? *text->at++ : 0xff, size = 1 << (kind & 3);
+    if (kind < 0x80) return kind;
+    if ((kind & ~3) != 0xcc || text->end - text->at < size) return -1;
+    uint64_t number = 0;
+    while (size--) number = number << 8 | *text->at++;
+    return number;
+}
+
+/* A place is given once. While its bundle is on the way, its size is -1. */
+static bool find_place(Lane *lane, Text whole, int64_t size) {
+    EACH(Landing, landing, lane->item.courier->landings) {
+        const uint8_t *ending = whole.end - Py_MIN(PyBytes_GET_SIZE(landing->ending), whole.end - whole.at);
+        if (!skip(&(Text){ending, whole.end}, landing->ending)) continue;
+        for (Py_ssize_t k = 0; k < PyTuple_GET_SIZE(landing->names); k++) {
+            Text text = {whole.at, ending};
+            if (words_of(landing->sizes)[k] || !skip(&text, PyTuple_GET_ITEM(landing->names, k))) continue;
+            lane->landing = landing, lane->sender = k;
+            if (number_in(&text) >= 0 && text.at == ending && size > 0 && size <= sender_of(lane)->room)
+                return words_of(landing->sizes)[k] = -1, lane->lacking = size, true;
+        }
+    }
+    return lane->landing = NULL, false;
+}
+
+/* As `Board.enter` and `Board.stamp` would. */
+static void post(Lane *lane, int64_t size) {
+    Landing *landing = lane->landing;
+    const Sender *sender = sender_of(lane);
+    __atomic_store_n(words_of(landing->sizes) + lane->sender, size, __ATOMIC_SEQ_CST);
+    lane->item.courier->landed++;
+    if (!landing->line) return tell(&landing->item, DUE);
+    int64_t *stamps = landing->line + 1, *place = stamps + PyArray_DIM(landing->lacking, 0) + 2 * lane->sender;
+    place[0] = landing->offset + sender->start, place[1] = size;
+    for (const int64_t *group = sender->groups; *group >= 0; group++)
+        if (!--words_of(landing->lacking)[*group] && (stamps[*group] & STATE) == PENDING) {
+            __atomic_add_fetch(stamps + *group, READY - PENDING, __ATOMIC_SEQ_CST);
+            syscall(SYS_futex, (uint32_t *)(stamps + *group) + PY_BIG_ENDIAN, FUTEX_WAKE, INT_MAX, NULL, NULL, 0);
+        }
+}
+
+/* It first passes over `front` bytes, which have come. False if the connection is of no more use. */
+static bool read_bundle(Lane *lane, size_t front) {
+    char waste[32 * PEEK], digest[DIGEST];
+    char *place = lane->landing ? PyArray_BYTES(lane->landing->memory) + sender_of(lane)->start : NULL;
+    size_t size = le64toh(lane->header.size);
+    struct iovec parts[] = {{waste, front}, {waste, Py_MIN(lane->lacking, sizeof waste)}};
+    if (place) parts[1] = (struct iovec){place + size - lane->lacking, lane->lacking};
+    ssize_t count = recvmsg(lane->socket, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, MSG_DONTWAIT);
+    if (count < (ssize_t)Py_MAX(front, 1)) return count < 0 && (lane->error = errno) == EAGAIN && !front;
+    await_rest(lane->socket, lane->lacking -= count - front, &lane->awaited);
+    if (lane->lacking || !place) return true;
+    spell(xxh3.whole(place, size), digest);
+    if (memcmp(digest, lane->header.digest, DIGEST)) return lane->error = EBADMSG, false;
+    return post(lane, size), lane->landing = NULL, true;
+}
+
+/* Any other frame stays in the socket, which goes back to Python. */
+static void read_lane(Lane *lane) {
+    uint8_t seen[PEEK];
+    ssize_t count = lane->lacking ? 0 : recv(lane->socket, seen, PEEK, MSG_PEEK | MSG_DONTWAIT), front = 0;
+    if (count < 0 && errno == EAGAIN) return;
+    lane->error = count < 0 ? errno : 0;
+    for (ssize_t size = lane->doorbell_size; size && count - front >= size && !memcmp(seen + front, lane->doorbell, size);)
+        front += size, lane->item.courier->rings++, tell(&lane->item, RUNG);
+    if (front) return (void)recv(lane->socket, seen, front, MSG_DONTWAIT);
+    if (count >= (ssize_t)sizeof(Header) && !lane->doorbell_size) {
+        memcpy(&lane->header, seen, sizeof(Header));
+        front = sizeof(Header) + le32toh(lane->header.length);
+        if (front <= count) find_place(lane, (Text){seen + sizeof(Header), seen + front}, le64toh(lane->header.size));
+    }
+    if (lane->lacking && (lane->error = ECONNRESET, read_bundle(lane, front))) return;
+    epoll_ctl(lane->item.courier->epoll, EPOLL_CTL_DEL, lane->socket, NULL);
+    tell(&lane->item, RETURNED);
+}
+
+static void forget_lane(Item *item) {
+    Lane *lane = (Lane *)item;
+    epoll_ctl(item->courier->epoll, EPOLL_CTL_DEL, lane->socket, NULL);
+    free(lane->rest), lane->rest = NULL, lane->may_send = false, item->courier->closed++;
+}
+
+static void forget_landing(Item *item) {
+    EACH(Lane, lane, item->courier->lanes) if (lane->landing == (Landing *)item) lane->landing = NULL;
+}
+
+FUNCTION(lane) {
+    Lane like = {.item.forget = forget_lane};
+    if (!PyArg_ParseTuple(args, "O&lO&", item_in, &like.item.courier, &like.item.token, descriptor_in, &like.socket)) return NULL;
+    return new_item(&like, sizeof like, args, &like.item.courier->lanes);
+}
+
+/* Raises the error with which the lane came back, if any. With a doorbell, even an empty one, it lends. */
+FUNCTION(lend) {
+    Lane *lane;
+    const char *doorbell;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(args, "O&z#", item_in, &lane, &doorbell, &size)) return NULL;
+    if (doorbell) memcpy(lane->doorbell, doorbell, lane->doorbell_size = size <= PEEK ? size : 0);
+    struct epoll_event event = {EPOLLIN, {lane}};
+    bool failed = (errno = lane->error) || (doorbell && epoll_ctl(lane->item.courier->epoll, EPOLL_CTL_ADD, lane->socket, &event));
+    return failed ? PyErr_SetFromErrno(PyExc_OSError) : Py_NewRef(Py_None);
+}
+
+FUNCTION(allow_sending) {
+    Lane *lane;
+    int allowed;
+    PyObject *rest = NULL;
+    if (PyArg_ParseTuple(args, "O&p", item_in, &lane, &allowed)) LOCKED(lane->item.courier)
+        if ((rest = PyBytes_FromStringAndSize(lane->rest, lane->rest ? lane->rest_size : 0)))
+            free(lane->rest), lane->rest = NULL, lane->may_send = allowed && lane->item.link.next;
+    return rest;
+}
+
+FUNCTION(landing) {
+    Landing like = {.item.forget = forget_landing};
+    PyArrayObject *line;
+    if (!PyArg_ParseTuple(args, "O&lOOSOLOOO", item_in, &like.item.courier, &like.item.token, &like.names, &like.senders,
+                          &like.ending, &like.memory, &like.offset, &like.sizes, &like.lacking, &line))
+        return NULL;
+    like.line = words_of(line);
+    return new_item(&like, sizeof like, args, &like.item.courier->landings);
+}
+
+FUNCTION(stop_stamping) {
+    Landing *landing;
+    if (!item_in(args, (void **)&landing)) return NULL;
+    LOCKED(landing->item.courier) landing->line = NULL;
+    Py_RETURN_NONE;
+}

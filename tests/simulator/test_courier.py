@@ -1,0 +1,88 @@
+"""The courier carries the usual bundle, and never makes a read wait for a tick."""
+
+import pytest
+
+from gridlink.broker import node
+from gridlink.config.spec import RunSpec
+from gridlink.wire import messages as m
+from tests.simulator import faults
+from tests.simulator.clock import sleep
+from tests.simulator.puppet import Puppet, joined, result
+from tests.simulator.scenario import Scenario, component
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, far_holder, one_way, play
+from tests.simulator.test_large_runs import listen
+from tests.simulator.world import World
+
+
+def three_to_two(air=None, **settings):
+    components = {
+        "ocean": component(3),
+        "air": component(2, "ocean", produces=False, **{"delivery": "bundled"} | (air or {})),
+    }
+    homes = {("ocean", k): HOME for k in range(3)} | {("air", k): "b4" for k in range(2)}
+    settings = {"brokers": 5, "steps": 100, "hiccups": 0, "pace": 0.02} | settings
+    return Scenario(RunSpec(components=components, stalled=70.0), homes, **settings)
+
+
+def shares(world, first, last):
+    """Of the bundles between these reads, those that couriers have sent, and landed."""
+
+    def counts():
+        each = [broker.courier.counts for broker in world.brokers.values()]
+        return sum(c.sent for c in each), sum(c.landed for c in each)
+
+    after(world, AIR, "get", first)
+    before, bundles = counts(), listen(world, m.Bundle)
+    after(world, AIR, "get", last)
+    return [(now - then) / len(bundles) for now, then in zip(counts(), before, strict=True)]
+
+
+@pytest.mark.parametrize("shard", [HOME, "b4"])
+def test_it_carries_the_bundles_of_a_usual_run_and_again_after_a_failover(shard):
+    def story(world):
+        assert min(shares(world, 10, 30)) > 0.8
+        faults.destroy_broker(world, world.placements()[shard].far.name)
+        assert min(shares(world, 70, 90)) > 0.8
+
+    play(three_to_two(), story)
+
+
+def test_a_mean_is_sent_as_soon_as_its_last_put_is_committed():
+    def story(world):
+        after(world, AIR, "get", 5)
+        times = {m.Committed: [], m.Bundle: []}
+
+        def tap(_, sent):
+            if type(sent) in times and not getattr(sent, "ranks", None):
+                times[type(sent)].append(world.clock.now)
+
+        world.network.taps.append(tap)
+        for time in range(10, 35, 5):
+            after(world, AIR, "get", time)
+        assert len(times[m.Bundle]) >= 4
+        for sent in times[m.Bundle]:
+            assert sent - max(t for t in times[m.Committed] if t < sent) < node.TICK / 5
+
+    play(three_to_two({"every": 5, "reduce": "mean"}, steps=32, pace=0.7), story)
+
+
+def test_it_sends_no_put_that_has_overtaken_one_on_its_way_to_the_disks():
+    def script(world):
+        ocean, air = joined(world, OCEAN), joined(world, AIR)
+        result(ocean.put(0)), result(air.get(0))
+        memory = world.brokers[far_holder(world)].node._context.memory
+        budget, memory.budget, bundles = memory.budget, -1, listen(world, m.Bundle)
+        sleep(0.5)
+        world.disks[HOME].stuck = True
+        ocean.put(1)
+        sleep(0.2)
+        memory.budget = budget
+        ocean.kill()
+        commits = listen(world, m.Committed)
+        result(joined(world, OCEAN).put(2))
+        sleep(0.2)
+        assert commits and not bundles
+        world.disks[HOME].stuck = False
+        result(air.get(1)), result(air.get(2))
+
+    World(one_way(air={"delivery": "bundled"}, hiccups=0), 0, model=Puppet).play(script)

@@ -1,0 +1,229 @@
+"""The courier's steps, one at a time, between real segments, sockets and boards."""
+
+import socket
+from select import POLLIN, poll
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from gridlink.regrid import _apply, blocks
+from gridlink.regrid.sparse_operator import Arithmetic, Pick, SparseOperator
+from gridlink.wire import messages as m
+from gridlink.wire.body import Body
+from gridlink.wire.channel import Channel, Refused
+from gridlink.wire.courier.core import Courier, Lane, encode, withdraw
+from gridlink.wire.courier.landings import Landings
+from gridlink.wire.courier.orders import FROM_PIECES, Outlet, order
+from gridlink.wire.inbox import Board, Inbox, board_words
+from gridlink.wire.segment import RankSegment, Segment
+from gridlink.wire.shared_memory import SharedMemory
+
+TIME = 1 << 33
+
+
+def block(first, rows=10):
+    return blocks.write(blocks.Planes(first + np.arange(rows, dtype=float)[None], None, 1))
+
+
+def backwards(*sizes):
+    operator = SparseOperator.moving(np.arange(sum(sizes))[::-1])
+    return operator.compile(sizes, [Pick(0, 8, 8)], Arithmetic())
+
+
+def bundle(sender="b1", time=TIME, epoch=2, ranks=None):
+    return m.Bundle("b0", epoch, sender, 300, "air.ocean", time, ranks, {})
+
+
+def frame(message, data=None):
+    channel = Channel(socket.socket())
+    channel.queue(message, None if data is None else Body(data))
+    with channel.sock:
+        return b"".join(channel.unsent)
+
+
+def is_readable(file):
+    (looks := poll()).register(file, POLLIN)
+    return bool(looks.poll(0))
+
+
+@pytest.fixture
+def ends():
+    courier, (inner, outer), told = Courier(), socket.socketpair(), []
+    lane = Lane(courier, inner, lambda: told.append("read"), lambda: told.append("flush"))
+
+    def news():
+        told.clear()
+        while courier.step():
+            pass
+        courier.take_in()
+        return told
+
+    with inner, outer:
+        token = courier.listen(lambda _: told.append("due"))
+        yield SimpleNamespace(**locals())
+        lane.close()
+
+
+class Rank:
+    def __init__(self, courier):
+        self.own = RankSegment(SharedMemory.create())
+        self.held, self.outlet = Segment(SharedMemory(self.own.memory.file)), Outlet(courier, "out")
+        self.outlet.aim(self.held)
+
+    def put(self, time, piece, rows=(), output="out"):
+        """The rows are of plan 7."""
+        data = blocks.join([piece, *rows])
+        slot = self.own.take_slot(len(data) + 512, ())
+        self.own.memory.view(slot, len(data))[:] = data
+        named = [(6, 0, len(piece)), (7, len(piece), len(data))] if rows else []
+        assert self.own.commit(m.Put(output, time, slot, len(data), len(piece), bytes(16), named))
+        self.held.memory.map()
+
+
+def ordered(ends, ranks, *programs, plan=FROM_PIECES):
+    ends.lane.allow_sending(True)
+    outlets, lane = tuple(rank.outlet.item for rank in ranks), ends.lane.item
+    return order(
+        ends.courier.item, ends.token, TIME, outlets, lane, encode(bundle()), plan, programs
+    )
+
+
+def test_a_bundle_goes_when_the_last_rank_has_committed_that_very_put(ends):
+    ranks, program = [Rank(ends.courier), Rank(ends.courier)], backwards(10, 10)
+    given = ordered(ends, ranks, program)
+    for step in (-1, 0, 1):
+        ranks[0].put(TIME + step, block(step))
+    ranks[1].put(TIME - 1, block(50))
+    ranks[1].put(TIME, block(60), output="out2")
+    assert not ends.news() and not is_readable(ends.outer)
+    ranks[1].put(TIME, block(70))
+    assert not ends.news() and withdraw(given)
+    assert ends.outer.recv(9999) == frame(bundle(), _apply.combine(program, [block(0), block(70)]))
+
+
+def test_each_field_group_is_made_from_its_own_block_of_the_rows(ends):
+    rank, programs, rows = (
+        Rank(ends.courier),
+        [backwards(3), backwards(5)],
+        [block(20, 3), block(40, 5)],
+    )
+    given = ordered(ends, [rank, rank], *programs, plan=7)
+    rank.put(TIME, block(0), rows)
+    assert not ends.news() and withdraw(given)
+    made = [_apply.combine(each, [own]) for each, own in zip(programs, rows, strict=True)]
+    assert ends.outer.recv(9999) == frame(bundle(), blocks.join(made))
+
+
+@pytest.mark.parametrize("why", ["freed", "no rows", "logged", "other cells", "lane in use"])
+def test_a_bundle_that_it_cannot_make_is_left_to_python(ends, why):
+    ranks = [Rank(ends.courier), Rank(ends.courier)]
+    given = ordered(ends, ranks, backwards(10, 10), plan=7 if why == "no rows" else FROM_PIECES)
+    if why == "logged":
+        ranks[0].outlet.known[0] = TIME
+    else:
+        ranks[0].put(TIME, block(0, 11 if why == "other cells" else 10))
+    assert not ends.news()
+    if why == "freed":
+        ranks[0].held.pin(*ranks[0].held.commits())
+        ranks[0].held.free_slots()
+    ends.lane.allow_sending(why != "lane in use")
+    ranks[1].put(TIME, block(0))
+    assert ends.news() == ["due"]
+    assert not withdraw(given) and not is_readable(ends.outer)
+
+
+def test_python_gets_the_rest_of_a_frame_that_the_socket_has_no_room_for(ends):
+    rank, program, piece = Rank(ends.courier), backwards(500_000), block(0, 500_000)
+    given = ordered(ends, [rank], program)
+    rank.put(TIME, piece)
+    assert ends.news() == ["flush"] and withdraw(given)
+    sent = ends.outer.recv(len(piece)) + ends.lane.allow_sending(False)
+    assert sent == frame(bundle(), _apply.combine(program, [piece]))
+
+
+def test_only_a_rank_s_second_ring_or_another_message_wakes_python(ends):
+    ring = m.Committed(shard="b0", epoch=2)
+    ends.lane.put_off(ring, lambda: ends.told.append("rung"))
+    ends.lane.lend()
+    for wakes in (False, True):
+        ends.outer.sendall(frame(ring))
+        ends.courier.step()
+        assert is_readable(ends.courier.bell) == wakes
+    ends.outer.sendall(frame(ring) + frame(m.Ping()))
+    assert ends.news() == ["read", "rung"]
+    assert ends.inner.recv(999) == frame(m.Ping())
+
+
+@pytest.fixture
+def read(ends):
+    """One group of ranks needs b1, and the other b1 and b10."""
+    inbox = Inbox(SharedMemory.create())
+    board, rooms = Board(inbox, 1, 2, 2, 2), {"b1": 200, "b10": 200}
+    landings = Landings(
+        ends.courier, inbox, ("b0", 2, "air.ocean"), rooms, {"b1": [0, 1], "b10": [1]}
+    )
+    board.put_up(TIME)
+    landing = landings.begin(TIME, [1, 2], board.line(TIME))
+    ends.lane.expect_bundles()
+    ends.lane.lend()
+    return SimpleNamespace(inbox=inbox, board=board, landing=landing)
+
+
+def test_a_group_is_stamped_when_the_last_byte_of_its_last_bundle_has_landed(ends, read):
+    stream = frame(bundle("b1"), block(1)) + frame(bundle("b10"), block(10))
+    for part, ready in (stream[:-1], [True, False]), (stream[-1:], [True, True]):
+        ends.outer.sendall(part)
+        assert not ends.news()
+        assert [read.board.is_ready(TIME, group) for group in (0, 1)] == ready
+    place, memory = read.board.place(1, [0, 1]), read.inbox.memory
+    shown = memory.views(board_words(memory, place), 0, place.bundles)
+    np.testing.assert_equal(shown, [block(1), block(10)])
+
+
+def test_after_a_take_over_it_tells_of_each_bundle_and_stamps_nothing(ends, read):
+    ends.outer.sendall(frame(bundle("b10"), block(10)) + (last := frame(bundle(), block(1)))[:-9])
+    ends.news()
+    taken = read.landing.take_over(lambda: ends.told.append("landed"))
+    ends.outer.sendall(last[-9:])
+    assert ends.news() == ["landed"] and not read.board.is_ready(TIME, 0)
+    np.testing.assert_equal(
+        taken + read.landing.take_over(int), [("b10", block(10)), ("b1", block(1))]
+    )
+
+
+def test_the_rest_of_a_bundle_for_an_ended_read_is_written_nowhere(ends, read):
+    ends.outer.sendall((whole := frame(bundle(), block(1)))[:-40])
+    ends.news()
+    read.landing.end()
+    before = read.inbox.memory.read(0, 4096)
+    ends.outer.sendall(whole[-40:] + frame(m.Ping()))
+    assert ends.news() == ["read"] and read.inbox.memory.read(0, 4096) == before
+    assert ends.inner.recv(999) == frame(m.Ping())
+
+
+@pytest.mark.parametrize(
+    ("message", "rows"),
+    [
+        *(
+            (each, 10)
+            for each in (bundle("b2"), bundle(time=0), bundle(epoch=1), bundle(ranks=[0]))
+        ),
+        (bundle(), 100),
+    ],
+)
+def test_a_bundle_with_no_place_stays_in_the_socket(ends, read, message, rows):
+    ends.outer.sendall(sent := frame(message, block(1, rows)))
+    assert ends.news() == ["read"] and not read.board.is_ready(TIME, 0)
+    ends.lane.take_back()
+    assert ends.inner.recv(9999) == sent
+
+
+@pytest.mark.parametrize(("end", "error"), [(b"!", Refused), (b"", ConnectionResetError)])
+def test_a_bundle_that_is_damaged_or_cut_short_ends_the_connection(ends, read, end, error):
+    ends.outer.sendall(frame(bundle(), block(1))[:-1] + end)
+    ends.outer.close()
+    assert ends.news() == ["read"]
+    assert not read.board.is_ready(TIME, 0) and not read.landing.take_over(int)
+    with pytest.raises(error):
+        ends.lane.take_back()
