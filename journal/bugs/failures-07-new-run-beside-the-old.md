@@ -9,6 +9,7 @@
 **Fix.** No rank joins a new run once such a machine has come. With `--share`, a new run waits for every machine.
 
 **Still open.** Without `--share`, the seeds do not know how many machines there are. A rank that joins before the first old holder has come
-begins a new run. The old disks are left as they are. A fix needs the operator to say that a run is new.
+begins a new run. The old disks are left as they are, so `recover` still works once the seeds are emptied again.
+[The second attempt](../rebuilding-the-records.md#what-stays-open) found no fix either.
 
 **Tests.** `tests/launch/test_identity_apart.py`, and the expected failure in `tests/known_issues/test_lost_seeds.py`.

@@ -72,6 +72,7 @@ def test_seeds_that_have_all_lost_their_disks_begin_no_run_beside_the_old_one(st
     for seed in range(3):
         shutil.rmtree(run.path / f"disk{seed}")
     before = contents(disk := run.path / "disk3/data/m3")
+    run.file.write_text(run.file.read_text() + '\n[timeouts]\nlost = "4s"\n')  # It waits so long.
     job = Job(run, machines=3)
     assert start(run, job.seeds, 3).wait() == 1
     with pytest.raises(gridlink.ConfigError, match="on m3 has those of an earlier run"):

@@ -35,7 +35,8 @@ def _etcd():
 
 
 def test_a_broker_left_running_from_the_last_run_is_refused_by_the_next(start_run):
-    first, second = (start_run(pair(), up=False) for _ in range(2))
+    first = start_run(pair(), up=False)
+    second = start_run(table("timeouts", lost="4s") + pair(), up=False)  # It waits for `recover`.
     job = Job(first)
     with job.join("ocean", 3) as ocean:
         put(ocean, 0)
@@ -171,8 +172,8 @@ def test_a_second_run_in_one_etcd_is_kept_out_though_no_rank_has_joined_the_firs
         seeds = free_seeds()
         return [start(run, seeds, index, "--etcd", etcd) for index in range(3)]
 
-    seeds_of(first)
-    wait_until(lambda: (s := stamp.read(first.path / "disk0/data/m0")) and s.identity.run)
+    firsts = seeds_of(first)
+    wait_until(lambda: any("is the coordinator" in broker.output for broker in firsts))
     for broker in seeds_of(second):
         wait_until(lambda broker=broker: "a token of its own" in broker.output)
         assert "is the coordinator" not in broker.output

@@ -25,6 +25,7 @@ from gridlink.broker.net.line_threads import LineThreads
 from gridlink.broker.net.poller import Poller
 from gridlink.broker.node import Node
 from gridlink.broker.storage.ack_mark import MarkFiles
+from gridlink.broker.storage.kept_records import RecordsFile
 from gridlink.broker.storage.own_disk import OwnDisk
 from gridlink.cluster.changeover import are_all_agreed
 from gridlink.cluster.store.interface import Store
@@ -169,6 +170,7 @@ class Server:
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run)
         digests, marks = self._disk.beside(".digests"), MarkFiles(self._disk)
+        self._kept = RecordsFile(self, self._disk) if terms else None
         self.node = Node(
             self,
             self._manifest.run,
@@ -180,6 +182,7 @@ class Server:
             digests,
             marks,
             time.process_time,
+            kept=self._kept,
         )
 
     @property
@@ -305,5 +308,7 @@ class Server:
         log.info("the courier took %d rings, sent %d bundles and landed %d", *self.courier.counts)
         with suppress(OSError, ConfigError):  # A job may end before the first look at the folder.
             self._stamp(self._is_upgraded())
+            if self._kept:
+                self._kept.flush()
         for pool in self._pools.values():
             pool.shutdown(wait=False, cancel_futures=True)

@@ -4,7 +4,7 @@ from gridlink.cli.options import Folder
 
 
 def command(folder: Folder) -> None:
-    """Go on from this seed's records, when the other two seeds have lost their disks."""
+    """Get the coordinator's records back, when two or all of their three disks are lost."""
     from gridlink.launch.recover import recover
     from gridlink.wire.folder import RunFolder
 

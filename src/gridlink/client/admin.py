@@ -147,6 +147,11 @@ def drain(folder: RunFolder, broker: str, timeout: float = 600, lost: bool = Fal
     _ask(folder, m.Drain(1, broker, 1 + secrets.randbits(62), lost), timeout, check=check)
 
 
+def recover(folder: RunFolder, timeout: float) -> None:
+    """Returns when the records have been rebuilt."""
+    _ask(folder, m.Recover(1), timeout)
+
+
 def finish(
     folder: RunFolder, card: BrokerInfo, restarts: dict[str, int], timeout: float = 1
 ) -> None:

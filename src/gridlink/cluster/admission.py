@@ -1,6 +1,6 @@
 """Which run the coordinator's records are of, and whether a broker's disk belongs to it."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -13,52 +13,6 @@ from gridlink.wire.status import SEEDS
 PATIENCE = 10.0
 """Seconds that a coordinator waits for the seeds which could settle the identity."""
 _JOBS = 8
-
-
-class RollCall:
-    """Seeds that have all lost their disks look like a new run's, but other machines know better.
-
-    So no rank joins a new run while a machine has another run's steps, and no launcher starts its
-    share of one before every machine has shown its disk.
-    """
-
-    def __init__(self, view: ClusterMetadata, known: Iterable[BrokerInfo], apart: bool) -> None:
-        """Unless the machines are `apart`, their folder has shown every disk already."""
-        self._view, self._apart, self._machines = view, apart, 0
-        self._shares: set[int] = set()
-        self._earlier: dict[str, BrokerInfo] = {}
-        for card in known:
-            self.admitted(card)
-
-    def admitted(self, card: BrokerInfo) -> None:
-        self._earlier.pop(card.name, None)
-        if card.machines and self._apart:
-            self._machines = card.machines
-            self._shares.add(int(card.share.partition("/")[0]))
-
-    def has_another_run(self, card: BrokerInfo) -> None:
-        self._earlier[card.name] = card
-
-    def why_refuse(self) -> str:
-        if self._view.placements or not self._earlier:
-            return ""
-        card = next(iter(self._earlier.values()))
-        return (
-            f"the seeds know of no saved step, but {card.data_dir} on {card.machine} has those of "
-            "an earlier run, so no new run begins. To go on with that run, put a seed's folder "
-            "back and use `gridlink recover`. To give it up, use a new --dir on every machine."
-        )
-
-    @property
-    def is_open(self) -> bool:
-        return len(self._shares) < self._machines and not (self._view.placements or self._earlier)
-
-    def why_wait(self) -> str:
-        absent = next(index for index in range(self._machines) if index not in self._shares)
-        return (
-            "a new run begins once every machine has shown that it holds no earlier one, and the "
-            f"machine with --share {absent}/{self._machines} has not come"
-        )
 
 
 def run_identity(

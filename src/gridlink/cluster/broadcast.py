@@ -67,7 +67,7 @@ class Broadcaster:
         """For those that get everything."""
         self._everything: Body | None = None
         self._common: Body | None = None
-        self._rested_at = env.now()
+        self._rested_at, self._revision = env.now(), 0
         self._timer = Timer(env, self._tell_all)
         for placement in self._view.placements.values():
             self._note_holders(placement)
@@ -105,6 +105,7 @@ class Broadcaster:
         view, rest = self._view, self._rest()
         before, history = dict(view.components), view.run.history
         view.apply(batch)
+        self._revision += 1
         self._everything = self._common = None
         may_move = self._rested_at - self._env.now() < _PROMPT_ROUNDS * rest
         urgent = not rest
@@ -219,7 +220,8 @@ class Broadcaster:
         own = {key: committed[key] for key in subscriber.due if key in committed}
         subscriber.due, shards = {}, len(self._view.placements)
         records = own if shared else self._for_all | own
-        broker.peer.send(m.Update(records, shards, subscriber.everything, served or []), shared)
+        update = m.Update(records, shards, subscriber.everything, served or [], self._revision)
+        broker.peer.send(update, shared)
 
     def _serve_neighbours(
         self, subscriber: _Subscriber, broker: Broker

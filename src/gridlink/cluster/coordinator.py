@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from gridlink.cluster.admission import (
     PATIENCE,
-    RollCall,
     caught_up,
     identity_by_seeds,
     lacked_checkpoints,
@@ -39,11 +38,12 @@ from gridlink.cluster.metadata import ClusterMetadata, public
 from gridlink.cluster.namesakes import Namesakes
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.rank_registry import RankRegistry, refusal
+from gridlink.cluster.recovery.roll_call import RollCall
 from gridlink.cluster.slow_machines import SlowMachines
 from gridlink.cluster.stopping import Stopping
 from gridlink.cluster.store.interface import RECOVERED
 from gridlink.cluster.vacancies import Vacancies
-from gridlink.cluster.write_batcher import WriteBatcher
+from gridlink.cluster.write_batcher import REPLACING, WriteBatcher
 from gridlink.config.fingerprint import fingerprint
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
@@ -55,6 +55,8 @@ from gridlink.wire.report import Failure
 log = logging.getLogger(__name__)
 
 _NOTICE = 0.5
+_PROMPT = 6.0
+"""Seconds after which a launcher is told that the run waits for its operator."""
 _REST_A_BROKER = 0.0003
 """Between reviews, each of which looks at every shard."""
 
@@ -90,8 +92,9 @@ class Coordinator:
         self._backlogs = Backlogs(self._brokers)
         self._disk_tests = DiskTests(self._brokers)
         self._namesakes = Namesakes(self._brokers, self.receive, spec.lost)
-        cards = (each.card for each in self._brokers.known.values())
-        self._roll_call = RollCall(self.view, cards, self._apart)
+        half_rebuilt = bool(records.committed.get(REPLACING))
+        self._roll_call = RollCall(self.view, self._brokers, self._apart, half_rebuilt)
+        self._is_leaving = False
         self._served: set[str] = set()
         """The shards of which this coordinator has made an epoch active."""
         self._ready: dict[str, dict[int, m.Ready]] = {}
@@ -128,6 +131,10 @@ class Coordinator:
 
     def end(self) -> None:
         self._records.end()
+        self._fall_silent()
+
+    def _fall_silent(self) -> None:
+        self._is_leaving = True
         self._broadcaster.end()
         self._review_alarm.cancel()
         self._tick_alarm.cancel()
@@ -142,10 +149,14 @@ class Coordinator:
                     self._settle_identity(message.card)
             self._leave_if_outvoted()
             return
-        if self._namesakes.holds(peer, message):
+        if self._is_leaving or self._namesakes.holds(peer, message):
             return
         if isinstance(message, m.RegisterBroker):
             return self._enlist(peer, message)
+        if isinstance(message, m.KeptRecords):
+            return self._roll_call.hear(peer, message)
+        if isinstance(message, m.Recover):
+            return self._recover(peer, message)
         broker = self._brokers.by_peer.get(peer)
         if broker is None:
             return
@@ -208,6 +219,7 @@ class Coordinator:
             return
         self._brokers.closed(peer)
         self._namesakes.closed(peer)
+        self._roll_call.closed(peer)
         self._review_alarm.set()
 
     def _publish(self, key: str, record: Any) -> None:
@@ -289,13 +301,15 @@ class Coordinator:
             return peer.send(m.Shutdown(refusal=other))
         recorded = self.view.run.identity
         identity = run_identity(recorded, self._card, enlist.card, first=not self._brokers.known)
+        if self._roll_call.is_blank:
+            identity = recorded
+            if why_foreign(enlist.card, identity):
+                return self._roll_call.hold(peer, enlist)
         if identity != recorded:
             self._publish("run", replace(self.view.run, identity=identity))
         if foreign := why_foreign(enlist.card, identity):
             log.warning("broker %s is refused: its disk is another run's", enlist.card.name)
-            if enlist.disks:
-                self._roll_call.has_another_run(enlist.card)
-            return peer.send(m.Shutdown(refusal=self._roll_call.why_refuse() or foreign))
+            return peer.send(m.Shutdown(refusal=foreign))
         if later := self._catch_up(enlist):
             self._publish("run", self.view.run)  # It fails if this coordinator was replaced.
             return self._records.after(partial(peer.send, m.Shutdown(refusal=later)))
@@ -323,6 +337,23 @@ class Coordinator:
             self._review_alarm.set(self._records.pace)
 
         self._records.after(admit)
+
+    def _recover(self, peer: Peer, request: m.Recover) -> None:
+        """The broker puts its request to the next coordinator too, and that one answers."""
+        if not self._roll_call.is_blank:
+            is_rebuilt, why_not = REPLACING in self._records.committed, "the seeds have a quorum."
+            peer.send(m.Okay(request.ticket) if is_rebuilt else refusal(request, why_not))
+        elif isinstance(records := self._roll_call.rebuilt(), Failure):
+            peer.send(m.Failed(request.ticket, records))
+        else:
+            log.warning("the records are rebuilt from the brokers' copies")
+            self._fall_silent()
+            self._records.replace_all(records)
+
+    def _name_run(self) -> None:
+        if self._roll_call.is_blank:
+            identity = run_identity(self.view.run.identity, self._card, self._card, first=True)
+            self._publish("run", replace(self.view.run, identity=identity))
 
     def _request(self, broker: Broker, request: m.Request) -> None:
         run, registry = self.view.run, self._registry
@@ -356,6 +387,7 @@ class Coordinator:
         elif isinstance(request, m.RegisterRank | m.Relaunch) and self._roll_call.why_refuse():
             reply = refusal(request, self._roll_call.why_refuse())
         elif isinstance(request, m.RegisterRank):
+            self._name_run()
             reply = registry.claim(request)
         elif isinstance(request, m.CommitCheckpoint):
             return self._checkpoints.answer(broker.peer, registry.mark(request))
@@ -397,7 +429,8 @@ class Coordinator:
 
     def _is_early(self, request: m.Request) -> bool:
         run, begins_job = self.view.run, isinstance(request, m.Relaunch) and bool(request.job)
-        return run.waking or (begins_job and self._roll_call.is_open and not run.stopping)
+        joins = isinstance(request, m.RegisterRank | m.Relaunch) and bool(self._roll_call.waiting)
+        return run.waking or joins or (begins_job and self._roll_call.is_open and not run.stopping)
 
     def _finish(self, finish: m.Finish) -> m.Reply:
         """Where all recover together, a rewind may yet start the finished ranks again."""
@@ -488,6 +521,7 @@ class Coordinator:
         self._tick_alarm.set(TICK)
         self._brokers.tick(len(self.view.placements))
         self._namesakes.review()
+        self._roll_call.tick()
         self._collector.tick()
         self._guests.tick()
         self._slow.tick()
@@ -538,9 +572,12 @@ class Coordinator:
         if early and not view.run.waking and self._roll_call.is_open:
             kind, cause = "PeerStalled", self._roll_call.why_wait()
         for since, broker, request in early:
+            patience = view.spec.lost - _NOTICE
+            if self._roll_call.waiting and isinstance(request, m.Relaunch):
+                patience = min(patience, _PROMPT)
             if not self._is_early(request) or (isinstance(request, m.Drain) and request.lost):
                 self._request(broker, request)
-            elif cause and (brokers.ticks - since) * TICK >= view.spec.lost - _NOTICE:
+            elif cause and (brokers.ticks - since) * TICK >= patience:
                 failure = Failure(kind, f"The run cannot go on: {cause}.")
                 broker.peer.send(m.Failed(request.ticket, failure))
             else:

@@ -78,7 +78,6 @@ class Candidate:
         elif isinstance(message, m.TermTooLow):
             self._followed_term = max(self._followed_term, message.term)
             if self.coordinator and message.term > self._term:
-                self._ended_term = self._term
                 self._abdicate()
         elif isinstance(message, m.FindLeader):
             self._seekers[peer] = message.seed
@@ -232,5 +231,6 @@ class Candidate:
 
     def _abdicate(self) -> None:
         if self.coordinator:
+            self._ended_term = self._term
             self.coordinator.end()
             self.coordinator = self._records = self._seen = None

@@ -48,6 +48,10 @@ class ClusterMetadata:
             elif kind in _KINDS and (name or kind == "run"):
                 self.set(key, msgspec.msgpack.decode(value, type=_KINDS[kind]))
 
+    def encoded(self, prefix: str) -> dict[str, bytes]:
+        """Those of the records that have been applied whose keys begin so."""
+        return {key: value for key, value in self._applied.items() if key.startswith(prefix)}
+
     def checks_halos(self, component: str) -> bool:
         """Not where an earlier release let a cell that is only in halos pass."""
         is_carried = component in (self.spec.carryovers or ())

@@ -9,6 +9,8 @@ from gridlink.cluster.store.interface import MAX_WRITES, Store
 from gridlink.wire.env import Env, Timer
 
 LEADER = "leader"
+REPLACING = "replacing"
+"""Exists once all the records have been replaced, and is not empty until that is complete."""
 _RETRY = 0.1
 
 
@@ -23,7 +25,7 @@ class WriteBatcher:
     ) -> None:
         self._env, self._store, self._ballot = env, store, ballot
         self._deposed: Callable[[], None] | None = deposed
-        self.committed = values
+        self.committed = {REPLACING: values[REPLACING]} if values.get(REPLACING) else values
         self.publish: Callable[[dict[str, bytes]], None] = lambda _: None
         self.pace = 0.0
         """How long writes are collected, since each batch costs a message to every broker."""
@@ -55,6 +57,21 @@ class WriteBatcher:
         """As `after`, for what a model waits for: with no pause, and ahead of the broadcast."""
         self._urgent.append(action)
         self._alarm.set()
+
+    def replace_all(self, records: dict[str, Any]) -> None:
+        """And end this term, so that the next one reads them. Half of them count as none."""
+
+        def mark_complete() -> None:
+            self.write(REPLACING, b"")
+            self.after(lambda: self._deposed() if self._deposed else None)
+
+        def write_all() -> None:
+            self._dirty |= records
+            self.after(mark_complete)
+
+        self.publish = lambda _: None
+        self.write(REPLACING, b"begun")
+        self.after(write_all)
 
     def end(self) -> None:
         self._deposed = None

@@ -4,7 +4,15 @@ from msgspec import Struct, field
 
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.messages.base import ANY, Message
-from gridlink.wire.records import DiskState, Holder, Mark, Placement, Stamp
+from gridlink.wire.records import (
+    ComponentRecord,
+    DiskState,
+    Holder,
+    Mark,
+    Placement,
+    RunRecord,
+    Stamp,
+)
 from gridlink.wire.report import Failure, Health, Pace, ProgressSummary, RankReport, WaitEdge
 
 
@@ -91,6 +99,26 @@ class Update(Message):
     """Whether this broker gets every record."""
     neighbourhoods: list[tuple[str, str]] = []
     """Each is a coupling, and a shard whose neighbours' footprints this broker has from now on."""
+    revision: int = 0
+    """How many batches of records this coordinator has committed."""
+
+
+class GetKeptRecords(Message):
+    """From a coordinator with empty records, to a broker whose disk is of an earlier run."""
+
+
+class KeptRecords(Message):
+    """The records as a broker last had them. It is also stored, so new fields go at the end."""
+
+    revision: tuple[int, ...] = ()
+    """The generation, the coordinator's term, and `Update.revision`."""
+    run: RunRecord = RunRecord()
+    components: dict[str, ComponentRecord] = {}
+    placements: dict[str, Placement] = {}
+    footprints: dict[str, bytes] = {}
+    """By key."""
+    ranks: list[tuple[str, int, int, str]] = []
+    """The component, rank, last life and shard of each rank that it has held."""
 
 
 class Follow(Message):

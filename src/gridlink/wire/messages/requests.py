@@ -99,6 +99,10 @@ class Drain(Request):
     lost: bool = False
 
 
+class Recover(Request):
+    """Empty records are to be rebuilt from the brokers' copies."""
+
+
 class Rewind(Request):
     """It does nothing unless the run is still in this history."""
 

@@ -1,0 +1,1 @@
+"""How the coordinator's records outlast the machines that keep them."""

@@ -1,0 +1,123 @@
+"""Whether empty records are a new run's, or have been lost.
+
+Seeds that have all lost their disks look like a new run's, but other machines know better. So no
+rank joins while a machine has an earlier run, and no launcher starts its share before every machine
+has shown its disk. A leftover disk looks just the same, so only `gridlink recover` rebuilds.
+"""
+
+import logging
+from typing import Any
+
+from gridlink.cluster.membership import TICK, Membership
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.recovery.rebuilding import Rebuilding
+from gridlink.wire import messages as m
+from gridlink.wire.env import Peer
+from gridlink.wire.folder import BrokerInfo
+from gridlink.wire.report import Failure
+
+log = logging.getLogger(__name__)
+
+_REMEDY = (
+    "To go on with that run, start all its machines, and then run `gridlink recover` on one that "
+    "has kept its disk. To give it up, use a new --dir on every machine"
+)
+
+
+class RollCall:
+    def __init__(
+        self, view: ClusterMetadata, brokers: Membership, apart: bool, half_rebuilt: bool
+    ) -> None:
+        """Unless the machines are `apart`, their folder has shown every disk already."""
+        self._view, self._brokers, self._apart = view, brokers, apart
+        self._half_rebuilt = half_rebuilt
+        self._machines = 0
+        self._shares: set[int] = set()
+        self._earlier: dict[str, BrokerInfo] = {}
+        self.waiting: dict[Peer, m.RegisterBroker] = {}
+        """The brokers with an earlier run, until it is rebuilt or they are sent away."""
+        self._asked: set[Peer] = set()
+        self._runs: dict[str, Rebuilding] = {}
+        self._stirred_at = 0
+        for record in brokers.known.values():
+            self.admitted(record.card)
+
+    @property
+    def is_blank(self) -> bool:
+        """Whether the records are of no run yet. They get an identity with their first rank."""
+        return self._apart and not (self._view.run.identity.run or self._view.placements)
+
+    @property
+    def is_open(self) -> bool:
+        is_short = len(self._shares) < self._machines
+        return bool(self.waiting) or (is_short and not (self._view.placements or self._earlier))
+
+    def admitted(self, card: BrokerInfo) -> None:
+        self._earlier.pop(card.name, None)
+        if card.machines and self._apart:
+            self._machines = card.machines
+            self._shares.add(int(card.share.partition("/")[0]))
+
+    def hold(self, peer: Peer, enlist: m.RegisterBroker) -> None:
+        self._earlier[enlist.card.name] = enlist.card
+        if not self.waiting:
+            log.warning("%s", self.why_refuse())
+        self.waiting[peer], self._stirred_at = enlist, self._brokers.ticks
+        self._asked.add(peer)
+        peer.send(m.GetKeptRecords())
+
+    def hear(self, peer: Peer, kept: m.KeptRecords) -> None:
+        self._asked.discard(peer)
+        if (run := kept.run.identity.run) and (enlist := self.waiting.get(peer)):
+            self._runs.setdefault(run, Rebuilding(self._view.spec)).add(kept, enlist.disks.values())
+
+    def closed(self, peer: Peer) -> None:
+        self.waiting.pop(peer, None)
+        self._asked.discard(peer)
+
+    def tick(self) -> None:
+        if (self._brokers.ticks - self._stirred_at) * TICK >= self._view.spec.lost:
+            while self.waiting:
+                refusal = f"its disk belongs to another run: {self.why_refuse()}"
+                self.waiting.popitem()[0].send(m.Shutdown(refusal=refusal))
+
+    def rebuilt(self) -> dict[str, Any] | Failure:
+        """The earlier run's records, or why they cannot be had. `PeerStalled` may yet pass."""
+        self._stirred_at = self._brokers.ticks
+        heard = [each for peer, each in self.waiting.items() if peer not in self._asked]
+        if self._asked or not heard:
+            return Failure("PeerStalled", "no broker with an earlier run is running.")
+        (run, card), *others = {each.card.identity.run: each.card for each in heard}.items()
+        if others:
+            text = f"{card.name} and {others[0][1].name} have the disks of different runs."
+            return Failure("ConfigError", f"{text} Start the wrong one with an empty folder.")
+        if not (rebuilding := self._runs.get(run)):
+            text = "no broker has kept a copy of this run's records. Put a seed's folder back."
+            return Failure("ConfigError", text)
+        cards = {name: record.card for name, record in self._brokers.known.items()}
+        cards |= {each.card.name: each.card for each in heard}
+        if absent := rebuilding.absent(cards):
+            text = f"broker {absent[0]} has not come. Start it, if need be with an empty folder."
+            return Failure("PeerStalled", text)
+        if lost := rebuilding.lost(heard):
+            text = f"no broker that has come has the saved steps of the ranks on {lost[0]}."
+            return Failure("PeerStalled", f"{text} Put back the folder of one of their holders.")
+        return rebuilding.records(cards.values())
+
+    def why_refuse(self) -> str:
+        if self._view.placements or not self._earlier:
+            return f"a recovery was cut short. {_REMEDY}." if self._half_rebuilt else ""
+        card = next(iter(self._earlier.values()))
+        return (
+            f"the seeds know of no saved step, but {card.data_dir} on {card.machine} has those of "
+            f"an earlier run, so no new run begins. {_REMEDY}."
+        )
+
+    def why_wait(self) -> str:
+        if self.waiting:
+            return self.why_refuse().removesuffix(".")
+        absent = next(index for index in range(self._machines) if index not in self._shares)
+        return (
+            "a new run begins once every machine has shown that it holds no earlier one, and the "
+            f"machine with --share {absent}/{self._machines} has not come"
+        )
