@@ -26,7 +26,7 @@ program atmosphere
     start = load_restart(link, "atmosphere", state)
 
     do t = start, last_time - step, step
-      if (t > start .and. mod(t, checkpoint_every) == 0) then
+      if (link%checkpoint_due(t)) then
         call save_restart(link, "atmosphere", t, state)
       end if
       if (link%due("sea", t)) then

@@ -22,7 +22,7 @@ program ocean
   start = load_restart(link, "ocean", sst)
 
   do t = start, last_time, step
-    if (t > start .and. mod(t, checkpoint_every) == 0) call save_restart(link, "ocean", t, sst)
+    if (link%checkpoint_due(t)) call save_restart(link, "ocean", t, sst)
     if (link%due("forcing", t)) then
       call link%get("forcing", t, [gridlink_field("heat_flux", flux, fill=0d0)])
       sst(:, :, 1) = sst(:, :, 1) + flux * step / capacity

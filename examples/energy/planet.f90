@@ -6,7 +6,6 @@ module planet
   implicit none
 
   integer, parameter :: hour = 3600, day = 24 * hour, last_time = 30 * day
-  integer, parameter :: checkpoint_every = 5 * day
   real(real64), parameter :: radius = 6371d3, radian = acos(-1d0) / 180
 
   integer :: rank

@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from math import inf
 
-from tests.simulator import nemesis, sickness, together, tracing, variety
+from tests.simulator import months, nemesis, sickness, together, tracing, variety
 from tests.simulator.clock import Breach
 
 KINDS = {
@@ -20,6 +20,7 @@ KINDS = {
     "sick": "slow links, stuck disks and so on",
     "together": "the models are inexact, and recover together",
     "traced": "the holders write digests, and native threads are late",
+    "months": "checkpoints, windows and lags are months",
 }
 MIX = [
     (),
@@ -44,6 +45,7 @@ def simulate(kinds, seed, trace=None):
     source = sickness if "sick" in kinds else variety if "varied" in kinds else nemesis
     source = together if "together" in kinds else source
     source = tracing if "traced" in kinds else source
+    source = months if "months" in kinds else source
     return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 
 

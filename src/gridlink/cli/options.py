@@ -68,10 +68,10 @@ def period(run: "RunSpec", text: str) -> "Interval":
         raise typer.BadParameter(str(error)) from None
 
 
-def model_time(run: "RunSpec", text: str) -> int:
+def model_time(run: "RunSpec", text: str, option: str = "--to") -> int:
     from gridlink.config import quantities
 
     try:
         return quantities.model_time(text, run.start, run.calendar)
     except ValueError as error:
-        raise typer.BadParameter(str(error), param_hint="--to") from None
+        raise typer.BadParameter(str(error), param_hint=option) from None

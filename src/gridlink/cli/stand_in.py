@@ -4,7 +4,7 @@ from typing import Annotated, Any, Literal, get_args
 import typer
 from typer import Argument, Option
 
-from gridlink.cli.options import Folder, duration
+from gridlink.cli.options import Folder, duration, model_time
 
 
 def command(
@@ -43,10 +43,9 @@ def command(
         Option(parser=duration, metavar="DURATION", help="Bridge gaps up to this long."),
     ] = None,
     until: Annotated[
-        int | None,
+        str | None,
         Option(
-            parser=duration,
-            metavar="DURATION",
+            metavar="TIME",
             help="The last model time to put.",
             show_default="the end of the files",
         ),
@@ -81,7 +80,9 @@ def command(
                     param_hint="--stamped",
                 )
     others = stamps.pop("", None)
+    handle = RunHandle(folder)
+    last = None if until is None else model_time(handle.spec(), until, "--until")
     forcing = Forcing(
-        files, names, between, period, until, others, max_gap or 0, keep_mask, stamps, origin
+        files, names, between, period, last, others, max_gap or 0, keep_mask, stamps, origin
     )
-    stand_in(RunHandle(folder), component, forcing)
+    stand_in(handle, component, forcing)

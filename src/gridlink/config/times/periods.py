@@ -53,12 +53,6 @@ class Months(Struct, frozen=True):
 
     __rmul__ = __mul__
 
-    def __gt__(self, seconds: int) -> bool:
-        return longest(self) > seconds
-
-    def __rfloordiv__(self, seconds: int) -> int:
-        return most_periods(self, seconds)
-
     def __str__(self) -> str:
         count, unit = (self.months, "month") if self.months % 12 else (self.months // 12, "year")
         return f"{count}{unit}{'s' * (count != 1)}"
