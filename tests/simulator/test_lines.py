@@ -4,9 +4,14 @@ from collections import Counter
 
 import pytest
 
+from gridlink.broker.replication.far import FarHolder
+from gridlink.broker.storage.digest_log import DigestLog
+from gridlink.client.net.offers import Offers
 from gridlink.wire import messages as m
+from gridlink.wire.lines import Line
 from tests.simulator import faults, tracing
-from tests.simulator.clock import sleep
+from tests.simulator.clock import Breach, sleep
+from tests.simulator.mutations import around
 from tests.simulator.scripting import (
     HOME,
     OCEAN,
@@ -79,8 +84,52 @@ def test_far_is_woken_to_fold_though_nothing_else_comes():
     play(one_way(air={"every": 48, "reduce": "mean"}, steps=50, pace=0.0001), story)
 
 
+@around(Offers, "stored")
+def commit_without_near(real, offers, put, stored):
+    real(offers, put, m.Stored(stored.ticket, True, stored.invites))
+
+
+@around(DigestLog, "offered")
+def next_file_lacks_offers(real, *_):
+    pass
+
+
+@around(Line, "revoke")
+def revoke_takes_nothing_in(real, line):
+    line.native.clear()
+
+
+@around(Line, "revoke")
+def grants_are_never_revoked(real, line):
+    line._lines.take_in()
+
+
+@around(FarHolder, "attached")
+def pinned_piece_is_logged_untraced(real, far, *more):
+    gate, far._gate = far._gate, None
+    real(far, *more)
+    far._gate = gate
+
+
 @pytest.mark.parametrize("first", range(0, 30, 10))
 def test_random_faults_leave_every_step_traced(first):
     """See one with: python -m tests.simulator --first SEED --trace --traced"""
     for seed in range(first, first + 10):
         tracing.simulate(seed)
+
+
+@pytest.mark.parametrize(
+    "mutation",
+    [
+        "commit_without_near",
+        "next_file_lacks_offers",
+        "revoke_takes_nothing_in",
+        "grants_are_never_revoked",
+        "pinned_piece_is_logged_untraced",
+    ],
+)
+def test_random_faults_find_a_missing_rule(mutation, monkeypatch):
+    globals()[mutation](monkeypatch)
+    with pytest.raises(Breach):
+        for seed in range(60):
+            tracing.simulate(seed)
