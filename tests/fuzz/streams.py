@@ -10,17 +10,20 @@ import ssl
 import threading
 import time
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from queue import Queue
 from types import SimpleNamespace
 
 from msgspec import msgpack
 
-from gridlink.broker.net.body_readers import BodyReaders
 from gridlink.broker.net.connection import Connection
+from gridlink.broker.net.line_threads import LineThreads
 from gridlink.broker.net.poller import Poller
 from gridlink.wire import messages as m
+from gridlink.wire.body import Body
 from gridlink.wire.certificate import derive
 from gridlink.wire.channel import Channel
+from gridlink.wire.lines import Grant
 from gridlink.wire.tls import Tls
 from tests.fuzz.mutations import spoil_bytes, spoil_encoded
 from tests.fuzz.senseless import invent, kinds
@@ -136,23 +139,33 @@ def frames(folder):
 
 
 def lent_frames(folder):
-    """As a broker reads them: its threads take the long bodies, and it may hang up at any time."""
+    """As a broker reads them: on a line that has a grant. It may hang up at any time."""
     logging.disable()
     listener, poller, heard = socket.create_server(("127.0.0.1", 0)), Poller(threads=2), Queue()
-    owner = SimpleNamespace(poller=poller, readers=BodyReaders(poller), inbox=None)
+    owner = SimpleNamespace(poller=poller, line_threads=LineThreads(poller), inbox=None)
     owner.channel_of = Channel
     owner.redeliver = lambda _, message, body: heard.put(bytes(body.data) if body else b"")
     owner.closed = lambda _: heard.put(None)
+    lines = owner.line_threads.lines
+    lines.room = lambda: 1 << 20
     threading.Thread(target=poller.run, daemon=True).start()
 
+    def lent(sock):
+        connection = Connection(owner, sock, None)
+        line = connection.lend(partial(owner.redeliver, None), None)
+        line.grant(Grant(m.Put("out", 0), None, 2, stride=1))
+        return connection
+
     def case(dice):
-        bodies, sound = _conversation(dice)
+        bodies = _conversation(dice)[0]
+        puts = (m.Put("out", t, 0, digest=Body.of(b).digest) for t, b in enumerate(bodies))
+        sound = list(map(framed, puts, bodies))
         sent, made = _spoil_one(dice, sound), Queue()
         data, hangs_up = memoryview(b"".join(sent)), dice.random() < 0.2
         last = dice.randrange(len(data) + 1) if hangs_up else len(data)
         with socket.create_connection(listener.getsockname(), PATIENCE) as caller:
             sock = _accept(listener, caller)
-            poller.call(lambda: made.put(Connection(owner, sock, HELLO)))
+            poller.call(lambda: made.put(lent(sock)))
             with suppress(OSError):
                 for at in range(0, last, step := dice.choice((5000, 70_000, 1 << 22))):
                     caller.sendall(data[at : min(at + step, last)])
@@ -160,7 +173,7 @@ def lent_frames(folder):
             found = list(iter(heard.get, None))
             while sock.fileno() >= 0:  # The cage ends a case in which it never is.
                 time.sleep(0.001)
-        assert not owner.readers.lent and heard.empty(), "something outlived its connection"
+        assert not lines._lines and heard.empty(), "something outlived its connection"
         return _verdict(
             SimpleNamespace(bodies=lambda: found), bodies, sent == sound and not hangs_up
         )

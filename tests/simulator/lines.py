@@ -35,7 +35,7 @@ class LineThread:
         self._random = broker._random if broker._world.scenario.traces else None
         self._passed, self._rest, self._message = deque(), b"", None
         self.line = broker.lines.open(taken, self._pass, writer)
-        self.line.answer = self._feed
+        self.line.thread = self
         end.arrived = self._wake
 
     def _wake(self):
@@ -55,16 +55,16 @@ class LineThread:
             if self._random:
                 cut = self._random.choice([len(frame) - 1, self._random.randrange(len(frame))])
                 self._rest = frame[cut:]
-                self._feed(frame[:cut])
+                self.feed(frame[:cut])
                 return self._wake()
         rest, self._rest = self._rest, b""
-        self._feed(rest)
+        self.feed(rest)
         if type(put := self._message) is m.Put and put.output == OUTPUT:
             sessions = self._broker.node.replicas[put.shard].sessions.by_peer
             if session := sessions.get(self._peer):
                 self._broker.landed.add((session.component, session.rank, put.time))
 
-    def _feed(self, received=b""):
+    def feed(self, received=b""):
         for answer in messages_in(self.line.native.feed(received)):
             self._peer.send(answer)
         self._broker.rouse()
@@ -105,5 +105,5 @@ class WriterThread:
         self._busy = False
         self._writer.end(size, error)
         for line in list(self._broker.lines._lines.values()):
-            line.answer()
+            line.thread.feed()
         self._broker.rouse()

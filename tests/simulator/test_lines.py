@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from gridlink.broker.replication.far import FarHolder
+from gridlink.broker.replication.replica import Replica
 from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.client.net.offers import Offers
 from gridlink.wire import messages as m
@@ -118,18 +119,56 @@ def test_random_faults_leave_every_step_traced(first):
         tracing.simulate(seed)
 
 
-@pytest.mark.parametrize(
-    "mutation",
-    [
-        "commit_without_near",
-        "next_file_lacks_offers",
-        "revoke_takes_nothing_in",
-        "grants_are_never_revoked",
-        "pinned_piece_is_logged_untraced",
-    ],
-)
+@pytest.mark.parametrize("mutation", ["commit_without_near", "next_file_lacks_offers"])
 def test_random_faults_find_a_missing_rule(mutation, monkeypatch):
     globals()[mutation](monkeypatch)
-    with pytest.raises(Breach):
+    with pytest.raises(Breach, match=r"^untraced"):
         for seed in range(60):
             tracing.simulate(seed)
+
+
+@pytest.mark.parametrize("moment", ["before", "after"])
+def test_no_put_is_lost_that_lands_in_the_turn_in_which_far_seals(moment, monkeypatch):
+    def story(world):
+        after(world, OCEAN, "put", 3)
+        far = world.brokers[far_holder(world)]
+        replica, real = far.node.replicas[HOME], Replica._seal
+        line = replica.sessions.by_rank[OCEAN].line
+
+        def land():
+            held[0].release(), line.thread.read()
+
+        def seal():
+            del replica._seal
+            (land(), real(replica)) if moment == "before" else (real(replica), land())
+
+        with holding(world, m.Put, lambda _, put: put.shard == HOME) as held:
+            expect(lambda: held)
+            replica._seal = seal
+            faults.pause(world, world.brokers[HOME], 5)
+            expect(lambda: "_seal" not in vars(replica))
+
+    play(one_way(waits=(True,)), story)
+    (revoke_takes_nothing_in if moment == "before" else grants_are_never_revoked)(monkeypatch)
+    with pytest.raises(Breach, match=r"DataLost|^unsaved"):
+        play(one_way(waits=(True,)), story)
+
+
+def test_a_put_that_its_rank_never_commits_is_traced_before_it_is_seen(monkeypatch):
+    def story(world):
+        with holding(
+            world, m.Offer, lambda _, offer: (offer.shard, offer.time) == (HOME, 5)
+        ) as held:
+            assert faults.on_message(world, lambda *_: held, 20)
+            sleep(0.05)
+            faults.crash_rank(world, OCEAN, 0)
+            assert faults.on_message(
+                world, lambda _, sent: type(getattr(sent, "write", 0)) is m.Put
+            )
+        if 5 not in world.brokers[HOME].node.replicas[HOME]._digests.read(0, 0).puts["ocean 0 out"]:
+            raise Breach("untraced", "near is sent a step of which its disk knows nothing")
+
+    play(one_way(traces=True), story)
+    pinned_piece_is_logged_untraced(monkeypatch)
+    with pytest.raises(Breach, match=r"^untraced"):
+        play(one_way(traces=True), story)

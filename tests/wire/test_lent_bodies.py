@@ -1,4 +1,4 @@
-"""A broker's threads read long bodies, while the socket is lent to them."""
+"""A broker reads long bodies alike, whether or not the socket is lent to a native thread."""
 
 import socket
 import struct
@@ -10,8 +10,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from gridlink.broker.net.body_readers import BodyReaders
 from gridlink.broker.net.connection import Connection
+from gridlink.broker.net.line_threads import LineThreads
 from gridlink.broker.net.poller import Poller
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -20,13 +20,13 @@ from gridlink.wire.channel import Channel
 LONG = 3 << 20
 
 
-@pytest.fixture
-def broker(monkeypatch):
+@pytest.fixture(params=["lent", "not lent"])
+def broker(monkeypatch, request):
     monkeypatch.setattr("signal.set_wakeup_fd", lambda _: None)
     poller, heard = Poller(threads=2), Queue()
     owner = SimpleNamespace(
         poller=poller,
-        readers=BodyReaders(poller),
+        line_threads=LineThreads(poller),
         inbox=None,
         channel_of=Channel,
         heard=heard,
@@ -38,6 +38,8 @@ def broker(monkeypatch):
         owner.sock = listener.accept()[0]
     owner.sock.setblocking(False)
     owner.connection = Connection(owner, owner.sock, None)
+    if request.param == "lent":
+        assert owner.connection.lend(None, None)
     thread = threading.Thread(target=poller.run)
     thread.start()
     yield owner
@@ -64,7 +66,7 @@ def until(condition):
 def half_sent(broker):
     sent, data = frame(1, LONG)
     broker.other_end.sendall(sent[: LONG // 2])
-    until(lambda: broker.readers.lent)
+    until(lambda: broker.sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) > 1)
     return sent[LONG // 2 :], data
 
 
@@ -102,4 +104,4 @@ def test_a_connection_closes_though_its_sender_is_frozen_in_a_body(broker):
     broker.poller.call(broker.connection.close)
     assert broker.heard.get(timeout=30) == "closed"
     until(lambda: broker.sock.fileno() < 0)
-    assert not broker.readers.lent and broker.heard.empty()
+    assert broker.heard.empty()

@@ -18,7 +18,6 @@ from typing import Any, TypeVar
 
 import psutil
 
-from gridlink.broker.net.body_readers import BodyReaders
 from gridlink.broker.net.connection import Connection
 from gridlink.broker.net.failed_dial import FailedDial
 from gridlink.broker.net.line_threads import LineThreads
@@ -158,7 +157,6 @@ class Server:
         self.channel_of = transport.Transport(folder, self._manifest.run, advertised).channel
         cores = min(16, len(os.sched_getaffinity(0)))
         self.poller = Poller(min(cores, int(card.cores)) if card.cores >= 2 else 0)
-        self.readers = BodyReaders(self.poller)
         self.line_threads = LineThreads(self.poller)
         self.lines = self.line_threads.lines
         self.inbox = Inbox(SharedMemory.create())

@@ -31,6 +31,12 @@ def _packed(address: Address) -> bytes:
     return socket.inet_aton(address[0]) + address[1].to_bytes(2)
 
 
+def _as_plain(channel: Channel) -> Channel:
+    """Once the handshake is over, no message need pass through this file's methods."""
+    channel.__class__ = Channel
+    return channel
+
+
 class _Handshake:
     def __init__(self, sock: socket.socket, token: str) -> None:
         self._sock, self._key = sock, token.encode()
@@ -74,7 +80,7 @@ class CallerChannel(Channel):
         """Messages wait for the answer. They count as sent: room in the socket is no help."""
         if self.trusted:
             self.must_answer = False
-            return super().flush()
+            return _as_plain(self).flush()
         if not self._handshake.said:
             try:
                 callee = self.sock.getpeername()
@@ -102,7 +108,6 @@ class CalleeChannel(Channel):
         """`aliases` are addresses that the network translates into this socket's."""
         super().__init__(sock, replace(expect, token=""))
         self._handshake, self._aliases = _Handshake(sock, expect.token), aliases
-        self._trusted = False
 
     def receive(self, *read: Any) -> list[Received]:
         handshake = self._handshake
@@ -110,8 +115,7 @@ class CalleeChannel(Channel):
             if handshake.hear(_KNOCK):
                 self._answer()
             return []
-        self._trusted = self._trusted or handshake.hear(_REPLIED)
-        return super().receive(*read) if self._trusted else []
+        return _as_plain(self).receive(*read) if handshake.hear(_REPLIED) else []
 
     def _answer(self) -> None:
         reached = self._handshake.said[len(_MAGIC) :][:_ADDRESS]

@@ -13,7 +13,6 @@ from select import EPOLLIN, EPOLLONESHOT, EPOLLOUT
 from time import monotonic
 from typing import Any, Protocol
 
-from gridlink.broker.net.body_readers import BodyReaders
 from gridlink.broker.net.line_threads import LineThreads
 from gridlink.broker.net.poller import Poller
 from gridlink.wire import sockets
@@ -38,7 +37,6 @@ _PATIENCE_MS = 1
 class Owner(Protocol):
     courier: Courier
     poller: Poller
-    readers: BodyReaders
     line_threads: LineThreads
     inbox: Inbox
     channel_of: Callable[..., Channel]
@@ -72,7 +70,6 @@ class Connection:
         self._watched = EPOLLIN
         self._line: Line | None = None
         channel.landing = partial(_landing, owner.inbox)
-        channel.readers = owner.readers.descriptor
         self._poller.add(self._descriptor, self)
         if expect:
             self._poller.later(_GREETING_SECONDS, self._require_greeting)
@@ -117,9 +114,6 @@ class Connection:
                     self._received.append(error)
         if self._shared:
             self._watched = 0
-        elif channel.lent:
-            self._owner.readers.lent[self._descriptor] = self._reclaim
-            return True
         elif self._lane and self._lane.is_wanted:
             return True
         return self._shared or channel.must_answer or events & EPOLLOUT != 0
@@ -157,7 +151,7 @@ class Connection:
                 parts = channel.unsent[:]
                 del channel.unsent[: len(parts)]
                 return self._line.native.send(b"".join(parts))
-            events = 0 if channel.lent else EPOLLIN
+            events = EPOLLIN
             try:
                 events |= 0 if self._flush_channel() else EPOLLOUT
             except OSError as error:
@@ -192,7 +186,7 @@ class Connection:
     def _leave_to_courier(self, lane: Lane) -> bool:
         if lane.is_wanted:
             with self._reading, suppress(OSError):
-                if not (self._received or self._channel.lent) and self._channel.is_between_frames():
+                if not self._received and self._channel.is_between_frames():
                     lane.lend()
         return lane.is_lent
 
@@ -235,19 +229,12 @@ class Connection:
             return False
         return stat.rpartition(b") ")[2][:1] in (b"T", b"t")
 
-    def _reclaim(self) -> None:
-        try:
-            self._received += self._channel.reclaim()
-        except OSError as error:
-            self._received.append(error)
-        self.deliver(True)
-
     def _close_channel(self) -> None:
         """A socket that is lent comes back once it is shut down, and is closed then."""
         if lane := self._lane:
             lane.close()
         with self._reading, suppress(OSError):
-            if self._channel.lent or (self._line and not self._line.ended):
+            if self._line and not self._line.ended:
                 self._channel.sock.shutdown(socket.SHUT_RDWR)
             else:
                 self._line = None

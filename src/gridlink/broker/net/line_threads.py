@@ -15,19 +15,18 @@ class LineThreads:
     def __init__(self, poller: Poller) -> None:
         bell = os.eventfd(0, os.EFD_CLOEXEC)
         self.lines = Lines(bell)
-        self._most, self._lent = max(1, poller.threads), 0
-        self._readers: list[epoll] = []
+        self._readers, self._lent = [epoll() for _ in range(max(1, poller.threads))], 0
         self._writers: dict[Writer, int] = {}
         poller.begin_turn.append(self.lines.take_in)
         poller.add_bell(bell)
 
     def reader(self) -> int:
         """The epoll for one more line."""
-        if len(self._readers) < self._most:
-            _start("lines", serve, lines := epoll())
-            self._readers.append(lines)
+        lines = self._readers[self._lent % len(self._readers)]
+        if self._lent < len(self._readers):
+            _start("lines", serve, lines)
         self._lent += 1
-        return self._readers[(self._lent - 1) % self._most].fileno()
+        return lines.fileno()
 
     def run(self, writer: Writer) -> int:
         """Gives the epoll for the lines that the writer reads itself."""

@@ -5,8 +5,8 @@ the messages to the logic. Afterwards it sends what the turn queued, with one sy
 connection, and takes another turn for what the messages made due. So bytes are copied and hashed on
 several cores at once, and the logic needs no locks.
 
-The main thread keeps the timers, and serves every socket that is not shared. It leaves long bodies
-to `body_readers`. Under TLS it cannot, so a socket that carries them is shared among other threads.
+The main thread keeps the timers, and serves every socket that is not shared. It leaves pieces and
+bundles to native threads. Under TLS it cannot, so their sockets are shared among other threads.
 """
 
 import heapq

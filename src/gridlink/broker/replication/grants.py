@@ -29,8 +29,13 @@ class FarGrants:
     ) -> None:
         self._epoch, self._digests, self._take = epoch, digests, take
 
+    def attached(self, session: RankSession) -> None:
+        """Native threads land all its pieces, even those that they cannot answer."""
+        if self._epoch.view.specs[session.component].outputs:
+            self._line(session)
+
     def next_puts(self, session: RankSession, put: m.Put, stream: OutputState) -> None:
-        if (line := self._line(session) if put.commits else session.line) is None:
+        if (line := self._line(session)) is None:
             return
         log, output = self._digests, (session.component, session.rank, put.output)
         like = replace(put, time=stream.next, commits=True, offered=log is not None)

@@ -33,7 +33,7 @@ class Congestion:
             if len(piece.data) <= _MOST_WINDOWS * _WINDOW:  # Linux doubles what it is given.
                 self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _WINDOW // 2)
         if self._seen:
-            del piece.source  # A tunnel copies a file's pages anyway, and more slowly.
+            piece.source = None  # A tunnel copies a file's pages anyway, and more slowly.
 
     def _queues(self) -> bool:
         """On a fast link, or on one host, a late answer means only that the broker is busy."""
