@@ -25,6 +25,7 @@ from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
+from gridlink.launch import stop_note
 from gridlink.launch.supervision import staying
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.upgrade.archive_drafts import StoredDrafts
@@ -54,6 +55,12 @@ class RunHandle:
     @property
     def stopped(self) -> bool:
         return self._folder.stopped_file.exists()
+
+    @property
+    def failure(self) -> str:
+        """What stopped the last job, if that failed."""
+        note = stop_note.read(self._folder)
+        return note.error or (note.failed and f"machine {note.failed} failed or was lost")
 
     def raise_if_stopped(self) -> None:
         """Raises `RunStopped`, as a rank's call would."""
@@ -221,9 +228,9 @@ class RunHandle:
         """What an earlier release's archiver left half written in that work folder."""
         return StoredDrafts(work, changed)
 
-    def declare_staying(self, component: str) -> None:
-        """Asks `gridlink run` to leave this consumer running if the run fails."""
-        staying.marker(self._folder, component).touch()
+    def declare_staying(self, component: str, has_ended: bool = False) -> None:
+        """Asks `gridlink run` to leave this consumer running when the job fails or finishes."""
+        staying.declare(self._folder, component, has_ended)
 
     def up(
         self,

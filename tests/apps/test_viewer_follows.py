@@ -1,5 +1,7 @@
 """The page follows the viewer and the run through restarts, or says that it is stale."""
 
+import json
+import re
 import shutil
 import signal
 import sys
@@ -7,14 +9,16 @@ import threading
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 import gridlink
 from gridlink import RunHandle
 from gridlink.apps.viewer.watcher import Watcher
 from gridlink.config.runfile import parse
-from gridlink.wire.status import Status
+from gridlink.wire.status import RankStatus, Status
 from tests.apps import ocean
 from tests.apps.browser import (
+    ask,
     await_guest,
     expect,
     figures,
@@ -26,6 +30,7 @@ from tests.apps.browser import (
 )
 from tests.apps.ocean import OCEAN, PERIOD
 from tests.harness import cli, gridlink_command, wait_until
+from tests.runs.test_edits import edit
 
 PATIENT = OCEAN + '[timeouts]\nlost = "1h"\n'
 """No dead guest is dropped within a test."""
@@ -128,12 +133,67 @@ def test_a_viewer_that_stays_keeps_its_history_when_the_model_crashes_under_run(
     assert "FloatingPointError" in supervisor.output
     assert not run.broker_processes()
     page.goto((run.dir / "viewer.url").read_text())
-    expect(page.locator("#headline")).to_contain_text("stopped before its models had finished")
+    expect(page.locator("#headline")).to_contain_text("The run has failed: ocean rank 0 exited")
     expect(page.locator("#alarms")).to_contain_text("NaN first at 2030-02-01 06:00, at 45°N 135°W")
     expect(page.locator("#slider")).to_have_attribute("max", "9")
     supervisor.signal(signal.SIGINT)
     assert supervisor.wait() == 1
     expect(page.locator("#headline")).to_contain_text("The viewer has exited")
+
+
+WAITING = """
+import gridlink, pathlib, time
+from tests.apps import ocean
+with gridlink.join("ocean", grid=ocean.grid()) as link:
+    ocean.put_days(link, 0, 2)
+    while not pathlib.Path(__file__).with_name("go").exists():
+        time.sleep(0.05)
+    ocean.put_days(link, 2, 3)
+"""
+
+
+@pytest.mark.parametrize(("is_stopped", "words"), [(False, "has finished"), (True, "was stopped")])
+def test_a_viewer_stays_beyond_a_job_that_finishes_or_is_stopped(start_run, is_stopped, words):
+    text = OCEAN.replace("ranks = 1", f'ranks = 1\ncommand = "{sys.executable} ocean.py"')
+    text += '[components.viewer]\nranks = 1\ninputs.sea = "ocean.surface"\n'
+    run = start_run(text + 'command = "gridlink view --stay --grid 12x6"', up=False)
+    (run.path / "ocean.py").write_text(WAITING)
+    supervisor = run.start(gridlink_command("run", run.file, "--dir", run.dir))
+    wait_until((run.dir / "viewer.url").exists)
+    wait_until(lambda: any(f"t={9 * PERIOD}" in rank.call for rank in run.status().ranks))
+    if is_stopped:
+        assert cli("down", "--dir", run.dir).returncode == 0
+    (run.path / "go").touch()
+    wait_until(lambda: "viewer stays" in supervisor.output or not supervisor.alive)
+    place = (run.dir / "viewer.url").read_text().strip().split("/#key=")
+    wait_until(lambda: words in json.load(ask(*place, "status"))["headline"]["text"])
+    assert not run.broker_processes()
+    supervisor.signal(signal.SIGINT)
+    assert supervisor.wait() == is_stopped
+
+
+def test_a_guest_that_stays_shows_a_field_that_the_next_job_adds(start_run):
+    text = '[components.ocean]\nranks = 1\noutputs.out = { every = 1, fields = ["x"] }'
+    viewer, place = start_guest(run := start_run(text), "--stay", "--grid", "12x6")
+    run.down()
+    await_guest(edit(run, text.replace('"x"', '"x", "y"')).up(), viewer)
+    (entry,) = json.load(ask(*place, "catalogue"))["inputs"]
+    assert [field["name"] for field in entry["fields"]] == ["x", "y"]
+
+
+def test_a_rank_that_only_attaches_anew_is_not_called_lost(tmp_path, monkeypatch):
+    """It does so again and again while two brokers are down."""
+    handle = RunHandle(tmp_path)
+    monkeypatch.setattr(handle, "spec", lambda: parse(OCEAN))
+    watcher = Watcher(handle)
+
+    def is_called_lost(state):
+        ranks = [RankStatus(component="ocean", rank=0, state=state, holders=["b1"], life=1)]
+        monkeypatch.setattr(handle, "status", lambda _: Status(run="bay", ranks=ranks))
+        return bool(re.search("lost 1 rank|has no process", repr(watcher._look())))
+
+    states = "running", "lost", "running", "lost", "lost"
+    assert list(map(is_called_lost, states)) == [False, False, False, False, True]
 
 
 def test_two_viewers_on_different_maps_both_read_the_run(start_run):

@@ -81,7 +81,7 @@ def test_a_rewind_takes_the_abandoned_map_alarm_and_colours_off_the_page(watched
 def test_a_viewer_that_cannot_join_a_rewound_run_shows_nothing_abandoned(start_run, page):
     run = start_run(AIR)
     with run.join("air", grid=GRID) as link:
-        viewer, place = start_guest(run, "--stay", "--grid", "12x6")
+        viewer, place = start_guest(run, "--stay", "--fields", "x,z", "--grid", "12x6")
         visit(page, place)
         for day, x in enumerate([1.0, 2.0, 1e6, 1e9]):
             put(link, day, x)

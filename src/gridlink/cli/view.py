@@ -1,4 +1,5 @@
 import signal
+from dataclasses import replace
 from typing import Annotated
 
 import typer
@@ -47,17 +48,21 @@ def command(
         **{"from": sources, "fields": fields, "every": every, "method": method, "name": name},
     )
     handle = RunHandle(directory)
-    inputs = None
-    if not component:
+
+    def with_inputs(consumer: Consumer) -> Consumer:
+        if component:
+            return replace(consumer)
         run = handle.spec()
         inputs = guest_inputs(run, sources or [], options.names(fields), 1, method=method)
         for keys in inputs.values() if every else ():
             keys["every"] = max(keys["every"], period(run, every), key=longest)
+        return replace(consumer, inputs=inputs)
+
     # A guest that is ended, or whose terminal closes, must leave rather than hold the run. And an
     # open page is told why its viewer has gone.
     for ending in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(ending) is signal.SIG_DFL:
             signal.signal(ending, signal.default_int_handler)
     name = component or name or "guest_viewer"
-    consumer = Consumer(handle, name, grid=chosen_grid(grid, region), inputs=inputs)
-    view(consumer, port, history=history << 20, stay=stay)
+    consumer = with_inputs(Consumer(handle, name, grid=chosen_grid(grid, region)))
+    view(consumer, port, history=history << 20, stay=stay, renewed=with_inputs)

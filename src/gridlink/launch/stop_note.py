@@ -21,6 +21,8 @@ class StopNote(Struct, frozen=True, kw_only=True):
     failed: str = ""
     """The machine whose failure or loss stopped the run, if that did."""
     cut_short: bool = False
+    error: str = ""
+    """Why this machine's supervisor gave up, if it did."""
 
 
 def of(run: RunRecord) -> StopNote:
@@ -36,6 +38,13 @@ def in_file(file: Path) -> StopNote:
     with suppress(OSError, ValueError, msgspec.DecodeError):
         return msgspec.json.decode(file.read_bytes(), type=StopNote)
     return StopNote()
+
+
+def add_error(folder: RunFolder, error: str) -> None:
+    """It is only for show, so it must not take the error's place."""
+    with suppress(OSError):
+        if folder.stopped_file.exists():
+            write(folder, msgspec.structs.replace(read(folder), error=error))
 
 
 def write(folder: RunFolder, note: StopNote) -> None:

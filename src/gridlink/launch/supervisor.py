@@ -18,7 +18,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
-from gridlink.launch import locks
+from gridlink.launch import locks, stop_note
 from gridlink.launch.crash_report import (
     Crash,
     MachineLost,
@@ -155,11 +155,11 @@ class _Supervisor:
             self._starting = False
         except KeyboardInterrupt:
             return 128 + self._signal
-        failed, kept, reported = True, {}, False
+        failed, kept, reported, why = True, {}, False, ""
         try:
             self._launcher.folder.resumed_file.unlink(missing_ok=True)
             self._supervise()
-            failed = False
+            failed, kept = False, self._take_staying()
             return self._when_finished
         except _Leaving as leaving:
             failed = False
@@ -177,9 +177,9 @@ class _Supervisor:
             elif isinstance(error, GridlinkError) and self._must_leave(failing=True):
                 failed = False
                 return OUT_OF_TIME
-            elif isinstance(error, RunFailed) and (kept := self._take_staying()):
+            if isinstance(error, GridlinkError) and (kept := self._take_staying()):
                 log.error("%s", error)
-            reported = True
+            reported, why = True, str(error).partition(". ")[0]
             raise
         finally:
             try:
@@ -187,11 +187,14 @@ class _Supervisor:
                     with suppress(GridlinkError, OSError):
                         self._launcher.announce_relaunch(self._lives, _PARTING_PATIENCE)
                 self._end(list(self._lives))
-                staying.await_last_reads(self._launcher.folder, [task.component for task in kept])
+                if failed:
+                    staying.await_last_reads(self._launcher.folder, [t.component for t in kept])
             finally:
                 with ExitStack() as last:
                     last.callback(self._outwait, kept)
                     self._stop(failed, reported)
+                    if failed:
+                        stop_note.add_error(self._launcher.folder, why)
 
     def _stop(self, failed: bool, reported: bool) -> None:
         """An error that is being `reported` is the cause, and this one must not take its place."""
@@ -203,6 +206,14 @@ class _Supervisor:
             if not self._launcher.folder.removed:
                 log.error("%s", error)
 
+    def _has_work(self) -> bool:
+        """Another machine's supervisor may yet restart a viewer whose inputs have ended."""
+        launcher = self._launcher
+        return any(
+            not (launcher.starts_all and staying.has_ended(launcher.folder, task.component))
+            for task in self._lives
+        )
+
     def _take_staying(self) -> dict[Task, TaskProcess]:
         folder = self._launcher.folder
         tasks = [task for task in self._lives if staying.marker(folder, task.component).exists()]
@@ -211,7 +222,7 @@ class _Supervisor:
     def _outwait(self, kept: dict[Task, TaskProcess]) -> None:
         self._lives = kept
         for task in kept:
-            log.warning("The run has failed, and %s stays. Press Ctrl-C to end it.", task.component)
+            log.warning("The job has ended, and %s stays. Press Ctrl-C to end it.", task.component)
         while self._lives and not (self._signal or self._launcher.why_leave()):
             time.sleep(TICK)
             self._collect()
@@ -230,7 +241,7 @@ class _Supervisor:
             self._learn_end()
             self._start(self._tasks)
         is_gated = launcher.starts_all
-        while self._lives or not launcher.is_over():
+        while self._has_work() or not launcher.is_over():
             self._sleep()
             if reason := launcher.folder.displacement():
                 raise RunStopped(reason)
@@ -299,7 +310,7 @@ class _Supervisor:
             self._heed()
             if failed := crashed + [task for task in self._exited if task in unfinished]:
                 raise self._stopped(failed[0])
-            if not self._lives:
+            if not self._has_work():
                 return
             if unclosed and (time.monotonic() > deadline or launcher.folder.resumed_file.exists()):
                 raise self._stopped(unclosed[0])

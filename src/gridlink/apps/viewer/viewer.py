@@ -3,7 +3,7 @@
 import logging
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 
@@ -32,10 +32,12 @@ def view(
     *,
     history: int = 512 << 20,
     stay: bool = False,
+    renewed: Callable[[Consumer], Consumer] = replace,
 ) -> None:
     """Serve the page until the streams end or the run stops.
 
-    With `stay`, serve it until interrupted, and follow the run whenever it is resumed.
+    With `stay`, serve it until interrupted, and follow the run whenever it is resumed. It may
+    then have another run file, for which the consumer is `renewed`.
     """
     if consumer.spec.ranks != 1:
         raise ConfigError(f"The viewer is one process. Give {consumer.name} ranks = 1.")
@@ -53,7 +55,7 @@ def view(
         reader = _Reader(site, on_frame, stay)
         while True:
             try:
-                reader.read(replace(consumer))  # A resumed run may have another run file.
+                reader.read(renewed(consumer))
                 site.halt = _ENDED
             except GridlinkError as error:
                 site.halt = Finding("fault", f"The viewer has stopped reading. {error}")
@@ -61,6 +63,8 @@ def view(
                     raise
             if not stay:
                 return
+            if consumer.inputs is None and site.halt is _ENDED and not handle.removed:
+                handle.declare_staying(consumer.name, has_ended=True)
             print(f"{site.halt.text} Press Ctrl-C to stop serving the page.", flush=True)
             reader.await_resumption(watcher)
             print("The run has been resumed.", flush=True)

@@ -14,7 +14,7 @@ from gridlink.apps.polling import ON_SCREEN, interval
 from gridlink.apps.viewer.events import changes, closed
 from gridlink.errors import GridlinkError, Timeout
 from gridlink.spec import RunSpec
-from gridlink.status import Status
+from gridlink.status import RankStatus, Status
 
 _UNWATCHED = 30
 """How much less often the run is asked while no page is open, for the log's sake."""
@@ -57,6 +57,7 @@ class Watcher:
         self._wanted = threading.Event()
         self._status: Status | None = None
         self._sighting = Sighting()
+        self._away: set[tuple[str, int]] = set()
 
     def latest(self) -> Sighting:
         """However many ask for this, the run is asked as by one."""
@@ -94,7 +95,7 @@ class Watcher:
             elif handle.stopped:
                 seen = self._stopped(seen)
             else:
-                self._status = _with_unreachable(handle.status(3 * self._rest), earlier)
+                self._status = self._believed(handle.status(3 * self._rest))
                 seen = _sighting(handle.spec(), self._status)
         except Timeout:
             if handle.stopped:
@@ -109,27 +110,29 @@ class Watcher:
             news.append(seen.standstill or Finding("well", "The run goes on."))
         return replace(seen, events=_logged(news, last.events))
 
+    def _believed(self, status: Status) -> Status:
+        """A living rank is absent while both its brokers are, and lost while it attaches anew."""
+        earlier, was_away = self._status, self._away
+        self._away = {(r.component, r.rank) for r in status.ranks if r.state == "lost"}
+        before = earlier.ranks if earlier and earlier.generation == status.generation else []
+        known = {(rank.component, rank.rank): rank for rank in before}
+
+        def believed(rank: RankStatus) -> RankStatus:
+            key = rank.component, rank.rank
+            is_doubtful = rank.state == "absent" or (rank.state == "lost" and key not in was_away)
+            return replace(known.get(key, rank), holders=rank.holders) if is_doubtful else rank
+
+        return replace(status, ranks=list(map(believed, status.ranks)))
+
     def _stopped(self, seen: Sighting) -> Sighting:
         if not (seen.over and self._sighting.old):
             with suppress(GridlinkError):
                 self._status = self._handle.last_status()
                 seen = _sighting(self._handle.spec(), self._status)
         ending = _FINISHED if seen.standstill == _FINISHED else _STOPPED
+        if failure := self._handle.failure:
+            ending = Finding("fault", f"The run has failed: {failure.rstrip('.')}.")
         return replace(seen, standstill=ending, over=True, old=True, held=[])
-
-
-def _with_unreachable(status: Status, earlier: Status | None) -> Status:
-    """A status calls a rank absent while both its brokers are, although it has joined."""
-    if earlier is None or earlier.generation != status.generation:
-        return status
-    known = {(rank.component, rank.rank): rank for rank in earlier.ranks}
-    ranks = [
-        replace(known.get((rank.component, rank.rank), rank), holders=rank.holders)
-        if rank.state == "absent"
-        else rank
-        for rank in status.ranks
-    ]
-    return replace(status, ranks=ranks)
 
 
 def _sighting(run: RunSpec, status: Status) -> Sighting:

@@ -1,6 +1,7 @@
-"""A viewer with `--stay` outlives a run that fails, since its history shows what went wrong.
+"""A viewer with `--stay` outlives its job. If that fails, its history shows what went wrong.
 
-It says so with a file in the run's folder, which the supervisor clears before each start.
+It says so with a file in the run's folder, which the supervisor clears before each start. The file
+is empty until the viewer's inputs have ended.
 """
 
 import time
@@ -17,6 +18,16 @@ _PATIENCE = 5.0
 
 def marker(folder: RunFolder, component: str) -> Path:
     return folder.path / f"{component}.stays"
+
+
+def declare(folder: RunFolder, component: str, has_ended: bool) -> None:
+    marker(folder, component).write_text("ended" * has_ended)
+
+
+def has_ended(folder: RunFolder, component: str) -> bool:
+    with suppress(OSError):
+        return bool(marker(folder, component).read_text())
+    return False
 
 
 def await_last_reads(folder: RunFolder, components: Collection[str]) -> None:
