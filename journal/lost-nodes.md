@@ -60,3 +60,19 @@ do. A switch with over two thirds of the nodes is no domain by default, since ea
 
 A drained machine's supervisor repeats its question about the run's end six times in `timeouts.lost`, which the coordinator takes as a sign of
 life. Every machine leaves that question with the seeds once its ranks have finished, so the answer waits in its socket even if it is frozen.
+
+## Results
+
+Each is one run on simulated nodes of a heavily loaded machine, with `timeouts.lost` at its default of 60 s.
+
+| Lost | Now |
+| --- | --- |
+| A node with ranks of every component, one of which has no checkpoints | Status 75 after 67 s |
+| Both holders of a shard | The job goes on, after a stall of 14 s |
+| Two nodes, with one spare | The job goes on, after a stall of 6 s |
+| The first node, whose locks are freed | Requeued after 4 s. The other nodes are free after 25 s |
+| The first node, frozen with its locks | Requeued after 64 s, and free after 94 s |
+| One machine under `--share`, or both holders, with no spare | Every command has ended after 62 s, or 63 s |
+
+The early requeue saves node hours, but little time: the run's stall fell only from 438 to 394 s. Slurm keeps the job in `COMPLETING` while it waits
+for the dead node. Submitting a new job instead was not tried, since a node does not know the options with which this one was submitted.

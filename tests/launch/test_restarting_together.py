@@ -172,10 +172,12 @@ print(nodes[near], nodes[far])
 """
 
 
+@pytest.mark.parametrize("full", [True, False], ids=["no room", "another spare"])
 def test_a_chain_goes_on_when_a_node_is_lost_with_the_spare_that_held_its_copy(
     start_run,
     submit,  # noqa: F811
     monkeypatch,
+    full,
 ):
     monkeypatch.setenv("NODES", "6")
     run = start_run(TEXT, up=False)
@@ -188,10 +190,10 @@ def test_a_chain_goes_on_when_a_node_is_lost_with_the_spare_that_held_its_copy(
         scontrol update nodename=$(tr ' ' , < victims) state=down reason=test
         rm {hold}
     """
-    cluster = submit(run, steer=steer, nodes=4, spares=2)
+    cluster = submit(run, steer=steer, nodes=4, spares=1 if full else 2, full=full)
     wait_until((run.path / hold.replace("hold", "held")).exists)
     (run.path / "pair.py").write_text(_NODE2_AND_ITS_FAR_HOLDER)
     cluster.result(3 * PATIENCE)
-    assert "that no spare can replace" in (run.path / "slurm-1.out").read_text()
-    assert "All components finished" in (run.path / "slurm-2.out").read_text()
+    assert ("that no spare can replace" in (run.path / "slurm-1.out").read_text()) == full
+    assert "All components finished" in (run.path / f"slurm-{1 + full}.out").read_text()
     require_one_version(run, 8, run.dir)
