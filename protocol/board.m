@@ -4,7 +4,7 @@
 
 type Flaw: enum {
   none, no_second_look, stamps_repeat, no_time_check, ready_before_place, free_before_take_down,
-  free_board_first, keep_board, ahead_ignores_word };
+  free_board_first, keep_board, ahead_ignores_word, near_ignores_pin, pin_after_look };
 
 const FLAW: none; READS: 3; POSTINGS: 4; BUFFERS: 2; ASK: 0; PENDING: 1; READY: 2;
 
@@ -16,10 +16,12 @@ var
   line: record time: Time; stamp: Stamp; place: 0..BUFFERS; end;   -- shared
   bytes: array [Buffer] of Time;         -- the read whose bundle is there, or 0 for anything else
   word_open: boolean;
+  pin: Time;                             -- the read that the rank builds straight into `out`
+  spared: array [Buffer] of Time;        -- near keeps it while that read is pinned
   phase: enum {DOWN, TIMED, POSTED, ENTERED, STAMPED, BOARD_FREED};   -- near's
   holds: array [Buffer] of boolean;  postings: 0..POSTINGS;  serial: 0..3 * POSTINGS;
   rank: record
-    step: enum {STAMP, TIME, PLACE, FIRST_HALF, SECOND_HALF, LOOK_AGAIN, NOTE};
+    step: enum {STAMP, TIME, PLACE, FIRST_HALF, SECOND_HALF, LOOK_AGAIN, NOTE, PINNED, LOOKED, CERTAIN};
     next: Read;  stamp: Stamp;  place: 0..BUFFERS;  sound, has_board: boolean;
   end;
   idle: boolean;
@@ -32,7 +34,7 @@ end;
 procedure begin_again(); begin rank.step := STAMP; clear rank.stamp; rank.place := 0; rank.sound := true; end;
 
 startstate begin
-  clear line; clear bytes; clear holds; word_open := true; phase := DOWN; postings := 0; serial := 0;
+  clear line; clear bytes; clear holds; pin := 0; clear spared; word_open := true; phase := DOWN; postings := 0; serial := 0;
   rank.next := 1; rank.has_board := true; begin_again(); idle := false;
 end;
 
@@ -53,15 +55,20 @@ ruleset b: Buffer do
   begin line.place := b; phase := ENTERED; end;
 
   rule "near frees a bundle"
-    holds[b] & (line.place != b | (phase != ENTERED & phase != STAMPED) | FLAW = free_before_take_down)
-  ==> begin holds[b] := false; bytes[b] := 0; end;
+    holds[b] & (pin = 0 | spared[b] != pin | FLAW = near_ignores_pin)
+    & (line.place != b | (phase != ENTERED & phase != STAMPED) | FLAW = free_before_take_down)
+  ==> begin holds[b] := false; bytes[b] := 0; spared[b] := 0; end;
 end;
 
 rule "near stamps the line ready" phase = ENTERED | (phase = POSTED & FLAW = ready_before_place) ==>
 begin stamp(READY); phase := STAMPED; end;
 
 rule "near takes the line down" phase = POSTED | phase = ENTERED | phase = STAMPED ==>
-begin stamp(ASK); phase := DOWN; end;
+begin
+  stamp(ASK);
+  if phase != POSTED & pin = line.time & line.place > 0 then spared[line.place] := pin; end;
+  phase := DOWN;
+end;
 
 -- At a seal, or when the input is detached.
 rule "near closes the input's word" word_open & phase != BOARD_FREED ==> begin word_open := false; end;
@@ -102,6 +109,23 @@ rule "the rank notes the read" rank.step = NOTE ==> begin
     if rank.next < READS then rank.next := rank.next + 1; end;
   end;
   begin_again();
+end;
+
+rule "the rank pins the read" rank.step = FIRST_HALF ==>
+begin rank.step := PINNED; if FLAW != pin_after_look then pin := rank.next; end; end;
+
+rule "it loads the stamp again" rank.step = PINNED ==> begin
+  if line.stamp = rank.stamp then rank.step := LOOKED; else pin := 0; begin_again(); end;
+end;
+
+rule "it notes the pinned read" rank.step = LOOKED ==> begin
+  if word_open then pin := rank.next; rank.step := CERTAIN; else pin := 0; begin_again(); end;
+end;
+
+rule "it builds the frame in the model's arrays" rank.step = CERTAIN ==> begin
+  assert bytes[rank.place] = rank.next "a frame has another read's bytes";
+  if rank.next < READS then rank.next := rank.next + 1; end;
+  pin := 0; begin_again();
 end;
 
 -- Its get may come in a later attachment, whose word is open.

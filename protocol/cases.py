@@ -145,7 +145,7 @@ CASES = [
     flaw("get", "note_in_new_word", REFUSED),
     flaw("take_back", "no_receipt", "max_behind"),
     flaw("take_back", "credit_by_note", "max_behind"),
-    flaw("take_back", "dead_rank_heard", "max_behind"),
+    flaw("take_back", "dead_rank_heard", "max_behind", "SYNCED=true"),
     flaw("take_back", "seal_keeps_note", "max_behind"),
     flaw("take_back", "successor_silent", "max_behind"),
     flaw("take_back", "interrupt_untold", "max_behind"),
@@ -174,6 +174,8 @@ CASES = [
     flaw("board", "free_before_take_down", TORN),
     flaw("board", "free_board_first", TORN),
     flaw("board", "keep_board", TORN),
+    flaw("board", "near_ignores_pin", TORN),
+    flaw("board", "pin_after_look", TORN),
     flaw("board", "ahead_ignores_word", TORN),
     # Rule 15
     flaw("down", "no_jump", OLD_DISK),

@@ -234,6 +234,7 @@ rule "near takes in a note" true ==> begin take_note(); end;
 
 procedure join(trusts: boolean); var c: Cursor; kept, told, reach: Count; begin
   life := life + 1; take_note();
+  if noted() > 0 then offer(near, noted(), heard); end;
   c := near; heed_word(c);
   kept := c.kept; told := c.in_doubt ? kept : c.unread; reach := most(c.reach, c.unread);
   assert told <= returned "next_time skips a read";

@@ -162,7 +162,8 @@ class Rank:
     def _get(self, call):
         call.timeout = self._chance.random() * 0.03 if self._chance.random() < 0.05 else None
         own = not self._component.fortran and self._chance.random() < 0.2
-        more = {"out": {"smooth": np.ma.masked_all(len(self._cells))}} if own else {}
+        blank = np.ma.masked_all if call.step % 3 == 0 else np.empty
+        more = {"out": {"smooth": blank(len(self._cells))}} if own else {}
         frame = self._despite_interrupts(
             call, lambda: self._link.get(call.name, call.step * STEP, call.timeout, **more)
         )
@@ -183,7 +184,9 @@ class Rank:
         sampled = self._workload.sampled(len(self._cells))
         seen, digest = Seen(frame.window, "", (None, None), {}, {}, {}), xxhash.xxh3_64()
         for name in PATTERNS:
-            data = out.get(name, frame[name]).filled(np.inf).astype(float)
+            field = out.get(name, frame[name])
+            field = field if np.ma.isMaskedArray(field) else np.ma.masked_invalid(field)
+            data = field.filled(np.inf).astype(float)
             fraction = frame.fraction(name)
             seen.values[name] = data[sampled].tobytes()
             seen.fractions[name] = fraction[sampled].tobytes()

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from gridlink.client.frame_pool import FramePool
-from gridlink.client.out.arrays import OutArrays, forms_of
+from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.config.spec import FieldSpec
 from gridlink.errors import UsageError
 from gridlink.plan.packing import Packer
@@ -34,7 +34,7 @@ def get():
             "c": np.stack([flat] * 2),
         }
         packet = packer.pack({0: exchange.piece(0, put)}).copy()
-        arrays = OutArrays({} if out is None else out, forms_of(coupling, {"": CELLS.shape}))
+        arrays = OutArrays({} if out is None else out, OutForms(coupling, {"": CELLS.shape}))
         frame = exchange.assemblers[0].frame(0, "packets", [packet])
         if out is not None:
             arrays.check(frame), arrays.fill(frame)

@@ -57,7 +57,7 @@ def signalling(when, handler):
 
 
 def after_the_read_is_noted(name, event, _):
-    return event == "return" and name == ReadCursor.passed.__qualname__
+    return event == "return" and name in (ReadCursor.passed.__qualname__, "Stopwatch.account")
 
 
 def raising(kind):
@@ -318,7 +318,8 @@ def test_two_threads_gets_may_return_out_of_order(story):
     put(ocean, 10, 20)
 
     def has_let_go(name, event, _):
-        return (name, event) == ("Turn.__exit__", "return")
+        is_noted = air._inputs["ocean"].cursor.next == 20
+        return is_noted and event == "return" and name in ("Turn.__exit__", "UsualGet.get")
 
     striking(has_let_go, lambda: Pending(read, air, 20).result())
     read(air, 10)

@@ -57,7 +57,7 @@ def test_a_cursor_whose_answer_is_lost_does_not_follow_its_reads_taking_back(sto
     read(air := run.link("air", broker=broker), 0, 10)
 
     def close_unanswered():
-        air._session._holders[0].close()
+        air._session.holders[0].close()
         air.close()
 
     signalling(after_the_read_is_noted, close_unanswered)

@@ -153,7 +153,7 @@ def test_a_frame_that_takes_longer_than_a_poll_is_sent_once_and_kept(story, monk
 
     def slowly(connection, reply, body):
         """Each answer of the near holder is handed over only when its get has timed out."""
-        if connection is session._holders[1]:
+        if connection is session.holders[1]:
             return answer(connection, reply, body)
         held.append((connection, reply, body))
         while held and held[0][1].ticket not in session.calls:

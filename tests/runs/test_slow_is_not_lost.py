@@ -47,7 +47,7 @@ def test_a_piece_may_take_longer_than_lost_to_reach_its_holder(story):
     run, grid = story(table("timeouts", lost=4) + pair()), globe(1000, 500)
     ocean, air = run.link("ocean", grid=grid), run.link("air")
     ocean.put("out", 0, {"x": np.zeros(grid.shape)})
-    for holder in ocean._session._holders:
+    for holder in ocean._session.holders:
         holder._channel.sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
         holder._channel.sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 400_000)
     air.get("ocean", 0)

@@ -9,6 +9,7 @@ import pytest
 
 import gridlink
 from gridlink.client.getting import ahead
+from gridlink.client.getting.bundled import BoardSource
 from gridlink.wire import messages as m
 from gridlink.wire.segment import RankSegment
 from gridlink.wire.shared_memory import SharedMemory
@@ -46,9 +47,9 @@ def move_the_boards(run, air, t, count):
     run.kill_broker(far)
 
     def is_ready(flow):
-        words, place = flow._source._words, flow._source._place
-        line = t // 10 % place.lines * place.width
-        return words[line] == t and words[line + place.stamp] & 3 == 2
+        words, board = flow.source._words, flow.source
+        line = t // 10 % board._lines * board._width
+        return words[line] == t and words[line + board._stamp_in_line] & 3 == 2
 
     wait_until(lambda: far not in run.holders("air"))
     wait_until(lambda: sum(map(is_ready, air._inputs.values())) >= count)
@@ -71,7 +72,7 @@ def test_a_get_that_times_out_leaves_its_array_as_it_was(four_inputs):
         air._poller.wait(0)
         step(30, ["ocean", "ice"])
         move_the_boards(run, air, 30, 1)
-        stale = [air._inputs[name]._source for name in ("land", "lake")]
+        stale = [air._inputs[name].source for name in ("land", "lake")]
         assert not any(source.await_rows(30, 0) for source in stale)
         for name in ("lake", "land"):
             array = np.zeros(INDEX.shape)
@@ -87,8 +88,8 @@ def test_a_get_that_fails_after_its_frame_is_built_leaves_its_array(story, deliv
     for t in (0, 10, 20, 30):
         put(ocean, t)
         read(air, *[t] * (t < 30))
-    flow, array = air._inputs["ocean"], np.zeros(INDEX.shape)
-    build = flow._assembler.frame
+    flow, array = air._inputs["ocean"], np.zeros((*INDEX.shape, 2))[..., 0]  # It takes a copy.
+    build = flow.assembler.frame
 
     def build_and_be_replaced(*arguments):
         frame = build(*arguments)
@@ -97,11 +98,36 @@ def test_a_get_that_fails_after_its_frame_is_built_leaves_its_array(story, deliv
 
     with air._lock:
         wait_until(lambda: not air._poller.wait(0) and flow.cursor.is_saved())
-        wait_until(lambda: flow._source.await_rows(30, 0))
-        monkeypatch.setattr(flow._assembler, "frame", build_and_be_replaced)
+        wait_until(lambda: flow.source.await_rows(30, 0))
+        monkeypatch.setattr(flow.assembler, "frame", build_and_be_replaced)
         with pytest.raises(gridlink.UsageError, match="has taken its place"):
             air.get("ocean", 30, out={"x": array})
     assert not array.any()
+
+
+@pytest.mark.parametrize("meanwhile", ["successor", "failover"])
+def test_a_frame_that_is_built_in_place_keeps_its_rows(story, meanwhile, monkeypatch):
+    run = story(pair(**BUNDLED), brokers=4)
+    ocean, air = run.link("ocean", broker="b0"), run.link("air", broker="b3")
+    put(ocean, 0, 10, 20, 30), read(air, 0, 10, 20)
+    flow, array = air._inputs["ocean"], np.zeros(INDEX.shape)
+    build, targets = flow.assembler.frame, []
+
+    def be_replaced_and_build(t, layout, rows, into):
+        if meanwhile == "failover":
+            run.kill_broker(far := run.holders("air")[1])
+            wait_until(lambda: far not in run.holders("air"))
+        successor = run.link("air", broker="b3")
+        for later in range(40, 200, 10):
+            put(ocean, later), read(successor, later)
+        targets.append(into["x"])
+        return build(t, layout, rows, into)
+
+    monkeypatch.setattr(BoardSource, "trust", 60)
+    monkeypatch.setattr(flow.assembler, "frame", be_replaced_and_build)
+    wait_until(lambda: flow.source.await_rows(30, 0))
+    check(air.get("ocean", 30, out={"x": array}), 30)
+    assert targets[0] is array
 
 
 @pytest.mark.parametrize("fault", ["kill_broker", "pause_broker"])
@@ -112,7 +138,7 @@ def test_a_replaced_rank_reads_nothing_from_the_board_of_a_lost_broker(story, fa
     flow = old._inputs["ocean"]
     with old._lock:  # It is frozen.
         wait_until(lambda: not old._poller.wait(0) and flow.cursor.is_saved())
-        wait_until(lambda: flow._source.await_rows(30, 0))
+        wait_until(lambda: flow.source.await_rows(30, 0))
         getattr(run, fault)("b3")
         read(run.link("air", broker="b1"), 30)
         with pytest.raises(gridlink.UsageError, match="has taken its place"):
@@ -126,7 +152,7 @@ def test_a_replaced_rank_that_is_cut_off_reads_nothing_from_its_frozen_broker(st
     flow = old._inputs["ocean"]
     with old._lock, monkeypatch.context() as cut_off:
         wait_until(lambda: not old._poller.wait(0) and flow.cursor.is_saved())
-        wait_until(lambda: flow._source.await_rows(30, 0))
+        wait_until(lambda: flow.source.await_rows(30, 0))
         run.pause_broker("b3")
         read(run.link("air", broker="b1"), 30)
         cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))

@@ -1,6 +1,7 @@
 """The sockets, threads and clock under the production client."""
 
 from contextlib import ExitStack, contextmanager
+from copy import copy
 from functools import partial
 from itertools import count
 from threading import get_ident
@@ -40,7 +41,7 @@ class Channel:
         return self.end.machine, 0
 
     def queue(self, message, body=None):
-        self.unsent.append((message, body))
+        self.unsent.append((copy(message), body))
 
     def flush(self):
         if self.end.local and not self.end.other.open:

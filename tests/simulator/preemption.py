@@ -10,6 +10,7 @@ from pathlib import Path
 from greenlet import getcurrent
 
 import gridlink
+from gridlink.client.calls.usual_get import UsualGet
 from gridlink.client.getting.input import Input
 from gridlink.client.link import Link
 from gridlink.client.net.session import Session
@@ -22,7 +23,7 @@ _FINALIZED = "__del__", "<genexpr>"
 
 COMMIT = (Session._commit,)
 """From the far holder's answer, through the swap, to the doorbell."""
-READ = Input._from_source, Input.commit
+READ = UsualGet._read, Input._from_source, Input.commit
 """From the look at the cursor, through the stamp and the frame, to the note of the read."""
 CALLS = Link.put, Link.get, Link.checkpoint, Link.next_time, Link._redeem
 

@@ -131,11 +131,12 @@ class Rank(Process):
         referee, reader = self._referee, (*self.key, name)
         referee.asked[reader] = max(referee.asked[reader], time)
         self._getting, replaced = (name, time), self._is_replaced()
+        out = {FIELD: np.zeros(self.link.cell_shapes[""])} if time % 3 == 1 else None
         try:
             timeout = self._random.choice(self._world.scenario.timeouts)
-            frame = self._call(self.link.get, name, time, timeout)
+            frame = self._call(self._get_into, name, time, timeout, out)
         except errors.Timeout:
-            frame = self._call(self.link.get, name, time)
+            frame = self._call(self._get_into, name, time, None, out)
         self._getting = None
         if replaced:
             raise Breach(
@@ -146,6 +147,15 @@ class Rank(Process):
             life = self.link._session.life
             referee.marks_duplicates(reader, time, life, frame.repeated, self.generation)
         self._world.happened(self, "get", time)
+
+    def _get_into(self, name, time, timeout, out):
+        before = out and out[FIELD].tobytes()
+        try:
+            return self.link.get(name, time, timeout, out)
+        except errors.GridlinkError as error:
+            if out and out[FIELD].tobytes() != before:
+                raise Breach("wrong", f"{self} changed its array, and raised {error!r}") from error
+            raise
 
     def _is_replaced(self):
         links = (each.link for each in self._world.rank_lives if each.key == self.key and each.link)

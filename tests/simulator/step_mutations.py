@@ -5,6 +5,7 @@ from unittest.mock import patch
 from gridlink.broker.exchange.bundle_server import BundleServer
 from gridlink.broker.exchange.cursors import CursorReporter
 from gridlink.broker.exchange.flow_control import FlowControl
+from gridlink.broker.exchange.pins import Pins
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.state_transfer import Joiner
@@ -14,12 +15,15 @@ from gridlink.client.getting.bundled import BoardSource
 from gridlink.client.getting.confirmation import Confirmation
 from gridlink.client.getting.input import Input
 from gridlink.client.getting.read_cursor import ReadCursor
+from gridlink.client.net.poller import Connection
 from gridlink.client.net.session import Session
 from gridlink.client.putting.output import Output
 from gridlink.wire import messages as m
 from gridlink.wire.courier.core import Lane
-from gridlink.wire.segment import RankSegment, Segment
+from gridlink.wire.segment import RankSegment, Segment, read_word
+from tests.simulator.memory import _Words
 from tests.simulator.mutations import around
+from tests.simulator.scenario import INPUT
 
 
 @around(FarHolder, "_put")
@@ -116,14 +120,18 @@ def newcomer_merges(real, joiner, context, placement, store, old, copied_ahead, 
     real(joiner, context, placement, store, old, copied_ahead, merged, made)
 
 
-@around(RankSegment, "note_read")
-def get_ignores_its_word(real, *arguments):
-    real(*arguments)
-    return True
+@around(_Words, "swap")
+def get_ignores_its_word(real, words, at, old, new):
+    return real(words, at, old, new) or at == read_word([INPUT], INPUT)
+
+
+def no_usual_gets(monkeypatch):
+    monkeypatch.setattr(Input, "is_usual", False)
 
 
 def get_does_not_wait_for_the_last_cursor(monkeypatch):
     """Nor for far's confirmation, which comes behind that cursor."""
+    no_usual_gets(monkeypatch)
     monkeypatch.setattr(ReadCursor, "is_saved", lambda cursor: cursor._session.segment is not None)
     monkeypatch.setattr(Confirmation, "wait", lambda *_: None)
 
@@ -162,6 +170,11 @@ def stamp_is_not_read_again(real, source):
     return True
 
 
+@around(Pins, "spare")
+def near_ignores_pins(real, *_):
+    pass
+
+
 @around(ShardState, "halt")
 def halting_leaves_the_stamp(real, state):
     pass
@@ -193,11 +206,16 @@ def a_new_life_s_word_vouches_for_old_reads(real, *arguments):
 
 
 @around(Input, "_from_source")
-def a_read_is_noted_in_any_word(real, flow, source, time, until, deadline):
+def _build_in_any_attachment(real, flow, source, time, until, deadline):
     frame = real(flow, source, time, until, deadline)
     if frame is None and flow._session.segment and (rows := source.await_rows(time, 0)):
         return flow._build(source, time, rows)
     return frame
+
+
+def a_read_is_noted_in_any_word(monkeypatch):
+    no_usual_gets(monkeypatch)
+    _build_in_any_attachment(monkeypatch)
 
 
 @around(NearHolder, "_put")
@@ -216,10 +234,9 @@ def a_seal_drops_the_notes(real, cursors):
     pass
 
 
-@around(ReadCursor, "passed")
-def a_cursor_waits_for_the_next_call(real, cursor, time):
-    with patch.object(ReadCursor, "send"), patch.object(Session, "tell_noted"):
-        real(cursor, time)
+@around(Connection, "send")
+def a_cursor_waits_for_the_next_call(real, connection, message, body=None):
+    return isinstance(message, m.Noted) or real(connection, message, body)
 
 
 @around(NearHolder, "_when_safe")

@@ -1,10 +1,12 @@
 """A rank stops at each point of a commit or of a read in turn, while something else happens."""
 
+from contextlib import nullcontext
 from itertools import count
 
 import pytest
 
 from gridlink.client.getting import ahead
+from gridlink.client.getting.assembler import FrameAssembler
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without
@@ -136,9 +138,9 @@ def its_neighbour_goes_back(world, _):
         sleep(0.2)
 
 
-def in_a_read(meanwhile, delivery="bundled"):
+def in_a_read(meanwhile, delivery="bundled", time=3):
     def reach(world):
-        air = after(world, AIR, "put", 3, pause=True)
+        air = after(world, AIR, "put", time, pause=True)
         sleep(1)
         air.resume()
         return air
@@ -148,21 +150,51 @@ def in_a_read(meanwhile, delivery="bundled"):
         air = {"delivery": delivery, "ranks": 2, "checkpoint_every": 8}
         scenario = one_way(air=air, steps=6, as_if_large=True)
         scenario.homes["air", 1] = scenario.homes[AIR]
+    scenario.timeouts = (None,)
     return at_each_point(scenario, reach, READ, meanwhile)
+
+
+IN_PLACE = 4
+"""A read for which the model gives its own array."""
+
+
+@pytest.fixture(params=["usual", "in place", "general"])
+def time(request, monkeypatch):
+    """Of a read that takes that way."""
+    if request.param == "general":
+        without.no_usual_gets(monkeypatch)
+    return IN_PLACE if request.param == "in place" else 3
 
 
 @pytest.mark.parametrize(
     "meanwhile",
     [a_successor_joins, its_near_seals, its_neighbour_goes_back, it_is_killed, its_machine_dies],
 )
-def test_a_rank_stops_anywhere_in_reading_the_board_and(meanwhile):
-    places = in_a_read(meanwhile)
+def test_a_rank_stops_anywhere_in_reading_the_board_and(meanwhile, time):
+    places = in_a_read(meanwhile, time=time)
     assert all(step in places for step in ("await_rows", "frame", "is_intact", "swap"))
 
 
 @pytest.mark.parametrize("meanwhile", [a_successor_joins, its_machine_dies])
-def test_a_rank_stops_anywhere_in_reading_its_packets_and(meanwhile):
-    assert "swap" in in_a_read(meanwhile, "direct")
+def test_a_rank_stops_anywhere_in_reading_its_packets_and(meanwhile, time):
+    assert "swap" in in_a_read(meanwhile, "direct", time)
+
+
+def a_successor_reads_on(world, _):
+    world.start_rank(AIR)
+    after(world, AIR, "get", 10)
+
+
+@pytest.mark.parametrize("spared", [True, False])
+def test_a_read_in_place_is_right_only_if_near_spares_its_bundles(spared, monkeypatch):
+    def reach(world):
+        return after(world, AIR, "put", IN_PLACE)
+
+    scenario = one_way(air={"delivery": "bundled"}, steps=12, timeouts=(None,))
+    if not spared:
+        without.near_ignores_pins(monkeypatch)
+    with nullcontext() if spared else pytest.raises(Breach, match=r"^wrong"):
+        at_each_point(scenario, reach, (FrameAssembler.frame,), a_successor_reads_on)
 
 
 @pytest.mark.parametrize(

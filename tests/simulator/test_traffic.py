@@ -7,9 +7,11 @@ import numpy as np
 import pytest
 
 from gridlink.broker.exchange.read_server import WINDOW
+from gridlink.client.getting.input import Input
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from tests.plan.exchange import globe
+from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
 from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Geometry, Scenario, component
@@ -71,6 +73,26 @@ def test_a_usual_step_logs_nothing_but_receipts(in_step):
     assert counts[m.ConfirmLife] == puts and counts[m.LogEntry] == counts[m.Receipts]
     assert counts[m.Receipts] <= 2 * 2 * len(STEADY)  # A tick may fall among a shard's gets.
     assert not any(counts[kind] for kind in (m.Get, m.ReadDone, m.RequestCredit))
+
+
+@pytest.mark.parametrize("delivery", ["bundled", "direct"])
+def test_gets_take_the_usual_way_and_take_it_again_after_a_failover(delivery, monkeypatch):
+    def fetch(flow, time, *rest, real=Input.fetch):
+        if flow.coupling.consumer == "air":
+            general.add(time)
+        return real(flow, time, *rest)
+
+    def story(world):
+        after(world, AIR, "get", 10)
+        faults.destroy_broker(world, world.placements()["b4"].far.name)
+
+    general = set()
+    monkeypatch.setattr(Input, "fetch", fetch)
+    play(
+        one_way(air={"delivery": delivery}, steps=30, timeouts=(None,), hiccups=0, pace=0.02), story
+    )
+    # A producer may be `max_behind` ahead by the time that its lane is dialled.
+    assert general & {11, 12} and not general & {*range(6, 11), *range(20, 30)}
 
 
 def test_a_rank_over_land_pulls_nothing_for_the_others_as_it_runs_ahead(monkeypatch):

@@ -44,7 +44,7 @@ def put_and_get(path, source):
                 sst = np.random.default_rng(t).random(grid.shape)
                 ocean.put("surface", t, {"sst": sst}, wait=bool(t % 2))
                 assert (air.get("sea", t)["sst"] == sst).all()
-            far = ocean._session._holders[1]
+            far = ocean._session.holders[1]
             sock = far._channel.sock
             window = sock.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
             return window == 192 << 10

@@ -160,7 +160,7 @@ class _Incoming:
 
 
 class DirectSource:
-    trust = 0.5
+    trust, keeps_rows = 0.5, True
 
     def __init__(self, session: Session, coupling: Coupling, lanes: dict[int, SendTable]) -> None:
         self._session, self._poller, self._coupling = session, session.poller, coupling
@@ -211,8 +211,9 @@ class DirectSource:
     def passed(self, time: int) -> None:
         self._unread = time + 1
         for route in self._routes.values():
-            route.packets = {t: rows for t, rows in route.packets.items() if t > time}
-        self._kept_bytes = sum(len(p) for r in self._routes.values() for p in r.packets.values())
+            packets = route.packets
+            while packets and (first := min(packets)) <= time:
+                self._kept_bytes -= len(packets.pop(first))
 
     def _receive(
         self, connection: Connection, message: m.Message | None, body: Body | None
@@ -224,8 +225,8 @@ class DirectSource:
         if not body or message.time < self._unread or len(route.packets) > spec.max_behind:
             return
         if len(route.packets) < _KEPT_PACKETS or self._kept_bytes + len(body.data) <= _KEPT_BYTES:
+            self._kept_bytes += len(body.data) - len(route.packets.get(message.time, b""))
             route.packets[message.time] = body.data
-            self._kept_bytes += len(body.data)
 
     def _hang_up(self, connection: Connection) -> None:
         connection.close()

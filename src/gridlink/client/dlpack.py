@@ -10,7 +10,6 @@ from gridlink.errors import UsageError
 
 _ON_THE_HOST = (1, 3, 11)
 """DLPack's numbers for the CPU's memory: plain, and pinned for CUDA or ROCm."""
-_PLAIN = {np.ndarray}
 
 
 def viewed(array: Any, what: str) -> Any:
@@ -32,8 +31,6 @@ def viewed(array: Any, what: str) -> Any:
 
 def viewed_out(out: Any) -> Any:
     """For a get's `out`. The view of an immutable array is read-only, and so is refused."""
-    if type(out) is dict and _PLAIN.issuperset(map(type, out.values())):
-        return out
     for name, array in out.items():
         if _is_negated(array):
             raise UsageError(f'out["{name}"] is a negated view. Give its resolve_neg() instead.')

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from numpy.typing import NDArray
 
 from gridlink.client.frame_pool import Field as Field
+from gridlink.client.frame_pool import viewing
 from gridlink.config.spec import FieldSpec, Levels
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
@@ -31,6 +32,17 @@ class Budget(NamedTuple):
 class Frame(Mapping[str, Field]):
     """One read: a masked array for each field. Missing cells hold NaN under their mask."""
 
+    repeated = False
+    """Whether an earlier process of this rank may have got this read too."""
+    _counted: Mapping[str, Callable[[], Floats]] = {}
+    """For each field with a budget, the share of each cell that counted in it."""
+    _tile: Callable[[], Tile] | None = None
+    """Which way the rank's cells run. The link says so, as it hands the frame over."""
+    _renamed: Mapping[str, str] = {}
+    """Likewise the standard names of its vectors' components."""
+    _out: Out | None = None
+    """The model's plain arrays that have some fields' values, until a field is asked for."""
+
     def __init__(
         self,
         time: int,
@@ -44,25 +56,21 @@ class Frame(Mapping[str, Field]):
         self.time = time
         self.window = window
         """The first and last producer time in this read."""
-        self.repeated = False
-        """Whether an earlier process of this rank may have got this read too."""
-        self._fields = fields
-        self._fraction = fraction
-        self._budgets = budgets
-        self._specs = specs
-        self._parts = parts
-        self._counted: dict[str, Callable[[], Floats]] = {}
-        """For each field with a budget, the share of each cell that counted in it."""
-        self._tile: Callable[[], Tile] | None = None
-        """Which way the rank's cells run. The link says so, as it hands the frame over."""
-        self._renamed: Mapping[str, str] = {}
-        """Likewise the standard names of its vectors' components."""
+        self._fields, self._fraction = fields, fraction
+        self._budgets, self._specs, self._parts = budgets, specs, parts
 
     def __getitem__(self, name: str) -> Field:
+        if out := self._out:
+            fields = self._fields
+            self._fields = fields | {n: viewing(out[n], fields[n]) for n in out if n in fields}
+            self._out = None
         try:
             return self._fields[name]
         except KeyError:
             raise KeyError(f"this frame has no field {name!r}, only {list(self)}") from None
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._fields
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._fields)
@@ -80,14 +88,15 @@ class Frame(Mapping[str, Field]):
         rest = kept(None), self._budgets, self._specs, {p: kept(p) for p in self._parts or ()}
         labels = {"_tile": self._tile and partial(Tile, *self._tile()), "_renamed": self._renamed}
         state = {**labels, "repeated": self.repeated}
-        return Frame, (self.time, self.window, self._fields, *rest), state
+        return Frame, (self.time, self.window, dict(self), *rest), state
 
     def fraction(self, name: str, part: str | None = None) -> Floats:
         """The valid share of each cell's area and window; 0 where the cell is missing.
 
         With `part`, the share that one part of a merged input gives.
         """
-        self[name]
+        if name not in self._fields:
+            self[name]
         if part is None:
             return self._fraction(name)
         if not self._parts:
@@ -116,6 +125,14 @@ class Frame(Mapping[str, Field]):
 
         roles = self._tile().roles if self._tile else ("y", "x")
         return to_dataset(self, self.window, self.fraction, self._specs, roles, self._renamed)
+
+
+Keep = Callable[[Frame], Frame]
+Deliver = Callable[[Frame], object]
+
+
+def unchanged(frame: Frame) -> Frame:
+    return frame
 
 
 def copy_of(fractions: Mapping[str, Floats], name: str) -> Floats:

@@ -46,11 +46,10 @@ def assign(array: NDArray[Any], values: ArrayLike, missing: ArrayLike) -> None:
         np.ma.getmaskarray(array)[...] = missing
 
 
-def handed_over(field: Field, array: NDArray[Any]) -> Field:
-    """The field, now in the caller's array."""
+def viewing(array: NDArray[Any], field: Field) -> Field:
+    """The field, whose values are in the caller's array."""
     missing = vars(field)["_mask"].copy()  # The pool's goes with other values.
-    assign(array, np.asarray(field), missing)
-    return _masked(np.asarray(array).view(_Bare), missing)
+    return _masked(array.view(_Bare), missing)
 
 
 class FrameBuffer:

@@ -43,3 +43,26 @@ static PyObject *py_fingerprint(PyObject *module, PyObject *fields) {
     }
     return PyLong_FromUnsignedLongLong(state | 1ull << 63);
 }
+
+/* For a list of arrays: bytes that say where each lies, its type, and its flags. */
+static PyObject *py_layout(PyObject *module, PyObject *arrays) {
+    if (!PyList_Check(arrays)) return refuse("arrays are not a list"), NULL;
+    PyObject **items = PySequence_Fast_ITEMS(arrays), **end = items + PyList_GET_SIZE(arrays);
+    size_t words = 0;
+    for (PyObject **item = items; item < end; item++)
+        words += PyArray_Check(*item) ? 2 + 2 * PyArray_NDIM((PyArrayObject *)*item) : 1;
+    PyObject *layout = PyBytes_FromStringAndSize(NULL, 8 * words);
+    int64_t *word = layout ? (int64_t *)PyBytes_AS_STRING(layout) : NULL;
+    for (PyObject **item = items; layout && item < end; item++) {
+        PyArrayObject_fields *array = (PyArrayObject_fields *)*item;
+        if (!PyArray_Check(*item)) {
+            *word++ = -1;
+            continue;
+        }
+        *word++ = (int64_t)(array->flags & 0xffff) << 40 | (int64_t)array->nd << 32 |
+                  array->descr->byteorder << 24 | (array->descr->type_num & 0xffffff);
+        *word++ = (intptr_t)array->data;
+        for (int axis = 0; axis < array->nd; axis++) *word++ = array->dimensions[axis], *word++ = array->strides[axis];
+    }
+    return layout;
+}

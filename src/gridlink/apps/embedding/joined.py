@@ -47,17 +47,17 @@ class _Read(NamedTuple):
     parts: Mapping[str, Callable[[str], Floats]]
 
 
-def _field(frame: Frame, bundle: _Bundle, name: str) -> NDArray[Any]:
-    """It is all missing, if the frame begins before the edit that added it."""
-    if name in frame:
-        return frame[name]
-    return np.ma.MaskedArray(np.full(bundle.values[name].shape, np.nan), True)
+def _missing(frame: Frame, bundle: _Bundle, name: str) -> NDArray[Any]:
+    """A field's mask. It is all missing, if the frame begins before the edit that added it."""
+    if name in frame._fields:
+        return np.asarray(vars(frame._fields[name])["_mask"])
+    return np.ones(bundle.values[name].shape, bool)
 
 
 def _validity(frame: Frame, bundle: _Bundle, name: str, what: str) -> NDArray[Any]:
     """A field's `valid` or its `fraction`."""
     if what == "valid" or name not in frame:
-        return ~np.ma.getmaskarray(_field(frame, bundle, name))
+        return ~_missing(frame, bundle, name)
     return frame.fraction(name)
 
 
@@ -120,14 +120,18 @@ class Joined:
 
     def get(self, input: str, t: int, fields: list[Field], timeout: float | None) -> None:
         bundle = self._bundle("get", input, t, fields)
-        keep, deliver = partial(_refuse_unequal, bundle), partial(self._deliver, input, bundle)
-        self.link.get(input, t, timeout, bundle.in_place or None, keep=keep, deliver=deliver)
+        out, deliver = bundle.in_place or None, partial(self._deliver, input, bundle)
+        if bundle.shared:
+            keep = partial(_refuse_unequal, bundle)
+            self.link.get(input, t, timeout, out, keep=keep, deliver=deliver)
+        else:
+            self.link.get(input, t, timeout, out, deliver=deliver)
 
     def _deliver(self, input: str, bundle: _Bundle, frame: Frame) -> None:
         for name, values in bundle.copied.items():
-            values[...] = _field(frame, bundle, name)  # its data, which is NaN where it is missing
+            values[...] = frame._fields.get(name, np.nan)  # Missing cells hold NaN.
         for name, fill in bundle.fills.items():
-            np.copyto(bundle.values[name], fill, where=np.ma.getmask(_field(frame, bundle, name)))
+            np.copyto(bundle.values[name], fill, where=_missing(frame, bundle, name))
         for name, valid in bundle.valid.items():
             set_truths(valid, _validity(frame, bundle, name, "valid"), self._truth)
         for name, fraction in bundle.fractions.items():

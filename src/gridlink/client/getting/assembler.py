@@ -7,7 +7,7 @@ from typing import Any, Literal
 
 import numpy as np
 
-from gridlink.client.frame import Frame
+from gridlink.client.frame import Frame, Out
 from gridlink.client.frame_pool import Field, FramePool
 from gridlink.client.getting.budgets import budget, integrals
 from gridlink.config.coupling import Coupling
@@ -98,6 +98,7 @@ class FieldGroupAssembler:
         fields: dict[str, Field],
         converted: bool = True,
         any_put: bool = False,
+        into: Out | None = None,
     ) -> Masks:
         """Adds its fields to `fields`, and returns their masks as the kernel gave them.
 
@@ -112,7 +113,8 @@ class FieldGroupAssembler:
             program, inbox = self.summing, [blocks.write(entries)]
         buffer = self.pool.take()
         fields.update(buffer.fields)
-        return _apply.finish(program, inbox, buffer.memory, buffer.flags, conversion)
+        memory = [*map({**fields, **into}.__getitem__, self.planes)] if into else buffer.memory
+        return _apply.finish(program, inbox, memory, buffer.flags, conversion)
 
     def kinds(self, masks: Masks) -> dict[str, bytes]:
         """For each field, which masks its planes have."""
@@ -167,24 +169,37 @@ class FrameAssembler:
         self._no_fields: dict[str, Any] = dict.fromkeys(coupling.input.fields)
         self._window = coupling.window
         first, *others = self._field_groups
+        self._whole_fraction = partial(first.fraction, None)
         self._plain = None if others or first.summing else first
         """Most inputs are one field group of weighted sums."""
+        self.builds_in_place = not any(
+            each.summing or each.field_group.budget for each in self._field_groups
+        )
+        """Whether the kernels write each value once, and sound rows cannot be refused."""
 
-    def frame(self, t: int, layout: Layout, rows: list[Buffer]) -> Frame:
-        """`rows` are in the order of the rank's senders or lanes."""
+    def frame(self, t: int, layout: Layout, rows: list[Buffer], into: Out | None = None) -> Frame:
+        """`rows` are in the order of the rank's senders or lanes.
+
+        If it `builds_in_place`, values may go `into` contiguous arrays, and not into the frame.
+        """
         plain = self._plain
         if plain:
             buffer = plain.pool.take()
+            fields, memory = buffer.fields, buffer.memory
+            if into:
+                memory = [*map({**fields, **into}.__getitem__, plain.planes)]
             program = plain.programs[layout]
-            masks = _apply.finish(program, rows, buffer.memory, buffer.flags, plain.conversion)
-            fraction = partial(plain.fraction, masks)
-            return Frame(t, self._window(t), buffer.fields, fraction, None, self._specs)
+            masks = _apply.finish(program, rows, memory, buffer.flags, plain.conversion)
+            fraction = partial(plain.fraction, masks) if masks else self._whole_fraction
+            return Frame(t, self._window(t), fields, fraction, None, self._specs)
         count = len(self._field_groups)
         parts = [blocks.split(each, count) for each in rows]
-        return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)])
+        return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)], into)
 
     @in_standard_mode
-    def _frame(self, t: int, layout: Layout, inboxes: list[list[Buffer]]) -> Frame:
+    def _frame(
+        self, t: int, layout: Layout, inboxes: list[list[Buffer]], into: Out | None
+    ) -> Frame:
         """Budgets are of the values before their conversion, which are then made again."""
         fields, budgets, plain = self._no_fields.copy(), {}, not self._coupling.input.budget
         masks: list[Masks] = []
@@ -196,7 +211,7 @@ class FrameAssembler:
 
         for assembler, inbox in zip(assemblers, inboxes, strict=True):
             if not assembler.field_group.budget:
-                masks.append(assembler.fill(layout, inbox, fields, plain))
+                masks.append(assembler.fill(layout, inbox, fields, plain, False, into))
                 continue
             sent = assembler.totals(layout, inbox)
             k = field_group_of[next(iter(assembler.planes))]

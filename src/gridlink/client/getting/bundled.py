@@ -12,46 +12,54 @@ _GLANCE = 0.002
 
 
 class BoardSource:
-    trust = 0.25
+    __slots__ = (
+        *("_bundles", "_every", "_inbox", "_lines", "_segment", "_session", "_stamp", "_stamp_at"),
+        *("_stamp_in_line", "_width", "_word", "_words"),
+    )
+    trust, keeps_rows = 0.25, False
 
     def __init__(
         self, session: Session, inbox: SharedMemory, place: m.BoardPlace, every: Period, word: int
     ) -> None:
-        self._session, self._inbox, self._place, self._every = session, inbox, place, every
+        assert session.segment is not None
+        self._session, self._inbox, self._every = session, inbox, every
         self._segment, self._word = session.segment, word
-        self._words = board_words(inbox, place)
+        """Once this attachment's word is closed, the board's place may hold another input's."""
+        self._lines, self._width, self._bundles = place.lines, place.width, place.bundles
+        self._words, self._stamp_in_line = board_words(inbox, place), place.stamp
         self._stamp_at = self._stamp = 0
 
     def await_rows(self, time: int, until: float) -> list[Buffer] | None:
-        session, words, place = self._session, self._words, self._place
-        if not self._is_up():
-            return None
-        line = ordinal(self._every, time) % place.lines * place.width
-        at, poller = line + place.stamp, session.poller
-        while (stamp := words[at]) & STATE == PENDING and words[line] == time:
-            left = until - poller.now()
-            if left <= 0 or not self._is_up():
-                return None
-            if session.must_listen():
+        session, segment, words, every = self._session, self._segment, self._words, self._every
+        read = time // every if type(every) is int else ordinal(every, time)
+        line = read % self._lines * self._width
+        at, poller = line + self._stamp_in_line, session.poller
+        while segment is session.segment and segment.words[self._word] >= 0:
+            stamp = words[at]
+            if words[line] != time:
+                break
+            if stamp & STATE == READY:
+                self._stamp_at, self._stamp = at, stamp
+                try:
+                    return self._inbox.views(words, line, self._bundles)
+                except (OSError, ValueError):
+                    break
+            if stamp & STATE != PENDING or (left := until - poller.now()) <= 0:
+                break
+            if poller.backlogs or (session.calls and session.must_listen()):
                 poller.wait(min(left, _GLANCE))
             else:
                 poller.sleep_on(words, at, stamp, left)
-        if stamp & STATE != READY or words[line] != time:
-            return None
-        self._stamp_at, self._stamp = at, stamp
-        try:
-            return self._inbox.views(words, line, place.bundles)
-        except (OSError, ValueError):
-            return None
+        return None
 
     def is_intact(self) -> bool:
         """Whether the rows that it last gave have stayed as they were."""
-        return self._words[self._stamp_at] == self._stamp and self._is_up()
-
-    def _is_up(self) -> bool:
-        """Once this attachment's word is closed, the board's place may hold another input's."""
         segment = self._segment
-        return segment is self._session.segment and bool(segment and segment.is_open(self._word))
+        return (
+            self._words[self._stamp_at] == self._stamp
+            and segment is self._session.segment
+            and segment.words[self._word] >= 0
+        )
 
     def passed(self, time: int) -> None:
         pass

@@ -47,24 +47,36 @@ class Input:
         self._session, self.coupling, self._registration = session, cursor.coupling, registration
         self._name, self._now = self.coupling.name, session.poller.now
         self.cursor, self.cursors, self.next_time = cursor, [cursor], cursor.next_time
-        self._assembler: FrameAssembler | None = None
+        self.assembler: FrameAssembler | None = None
         self._served: tuple[int, int] | None = None
         """As `RankSchedule.reads`."""
         self._direct: DirectSource | None = None
-        self._source: Source | None = None
-        self._layout: Layout = "bundles"
-        self._builds_ahead = self.wants_building = False
-        self._next_frame: Frame | None = None
+        self.source: Source | None = None
+        self.layout: Layout = "bundles"
+        self.builds_ahead = self.wants_building = False
+        self.next_frame: Frame | None = None
         self._confirmation = Confirmation(session)
         self._unconfirmed: tuple[int, Frame] | None = None
         """An attachment, and the frame of a get that timed out on it for want of only that."""
         self._vouching: RankSegment | None = None
         """The only segment in which the read that was fetched may be noted."""
-        self._awaited = -1, 0.0
+        self.awaited = -1, 0.0
         """A read, and when its first get began. An interrupt must not renew the source's time."""
         self.waited = 0.0
         self.has_sources: bool | None = None
         self._finishes: list[AssemblyPlan] = []
+
+    @property
+    def is_usual(self) -> bool:
+        """Whether a `UsualGet` may make the reads after the one that has just been made."""
+        cursor = self.cursor
+        return bool(
+            self.source
+            and cursor.noted_in
+            and cursor.noted_in is self._session.segment
+            and (cursor.next or 0) >= cursor.offered
+            and not (self.coupling.input.versions or (self._served and self._served[1] < m.ANY))
+        )
 
     def reached(self) -> Bools:
         """For each of the rank's cells, whether it has a source. Once a get has had its frame."""
@@ -76,7 +88,7 @@ class Input:
         """The read is still unread, until `commit`."""
         if self._served and not self._served[0] <= time < self._served[1]:
             self._forget_schedule()
-        session, source, frame = self._session, self._source, None
+        session, source, frame = self._session, self.source, None
         deadline = deadline_of(began, timeout)
         if time != self.cursor.next or self.cursor.is_initial:
             self.cursor.check(time, deadline)
@@ -85,9 +97,9 @@ class Input:
             (attachment, built), self._unconfirmed = self._unconfirmed, None
             frame = built if (attachment, built.time) == (session.attachment, time) else None
         if frame is None and source is not None and session.fatal is None:
-            if self._awaited[0] != time:
-                self._awaited = time, began
-            until = self._awaited[1] + source.trust
+            if self.awaited[0] != time:
+                self.awaited = time, began
+            until = self.awaited[1] + source.trust
             if timeout is not None and timeout / 2 < source.trust:
                 until = began + timeout / 2
             frame = self._from_source(source, time, until, deadline)
@@ -98,7 +110,7 @@ class Input:
             self._confirmation.wait(began, deadline, session.poll(self._name, time))
         finally:
             self.waited += self._now() - built_at
-        self._next_frame = self._unconfirmed = None
+        self.next_frame = self._unconfirmed = None
         read = self.coupling.input
         return of_its_time(frame, read) if read.versions and self._is_whole else frame
 
@@ -108,18 +120,25 @@ class Input:
         while not (session.attached and session.segment is segment and cursor.note(time)):
             session.wait(session.submit(m.Get(self._name, time), m.Okay))
             segment = session.segment
-        if self._source is not None:
-            self._source.passed(time)
+        if self.source is not None:
+            self.source.passed(time)
         cursor.passed(time)
         session.polls.pop(self._name, None)
-        self.wants_building = self._builds_ahead
+        self.wants_building = self.builds_ahead
         return cursor.receipt
 
     def build_ahead(self) -> None:
-        assembler, source, time = self._assembler, self._source, self.cursor.next
+        assembler, source, time = self.assembler, self.source, self.cursor.next
         if self.wants_building and assembler and source and time is not None:
-            self._next_frame = ahead.build(assembler, self._layout, source, time)
-            self.wants_building = self._next_frame is None
+            self.next_frame = ahead.build(assembler, self.layout, source, time)
+            self.wants_building = self.next_frame is None
+
+    def try_to_build(self, time: int, rows: list[Buffer]) -> Frame | None:
+        assert self.assembler is not None
+        try:
+            return self.assembler.frame(time, self.layout, rows)
+        except (ValueError, ConfigError):
+            return None  # If the rows were sound, a delivery raises it again.
 
     def _from_source(
         self, source: Source, time: int, until: float, deadline: float
@@ -157,14 +176,10 @@ class Input:
 
         A holder that is dead or frozen closes no word. The news is then in the rank's sockets.
         """
-        assert self._assembler is not None
-        session, frame = self._session, self._next_frame
+        session, frame = self._session, self.next_frame
         segment = session.segment
-        try:
-            if frame is None or frame.time != time:
-                frame = self._assembler.frame(time, self._layout, rows)
-        except (ValueError, ConfigError):
-            return None  # If the rows were sound, a delivery raises it again.
+        if frame is None or frame.time != time:
+            frame = self.try_to_build(time, rows)
         session.poller.wait(0)
         if session.fatal or session.segment is not segment or not source.is_intact():
             return None
@@ -176,16 +191,16 @@ class Input:
         direct = self._direct
         arrived = (lambda: direct.has(time) and self.cursor.is_saved()) if direct else None
         delivery = self._fetch(time, deadline, arrived, board=True)
-        if delivery is None and (source := self._source) is not None:
+        if delivery is None and (source := self.source) is not None:
             rows = source.await_rows(time, 0)
             frame = None if rows is None else self._build(source, time, rows)
             if frame is not None:
                 return frame
         if delivery is None:
             delivery = self._fetch(time, deadline, None, board=False)
-        assert self._assembler is not None and delivery is not None
+        assert self.assembler is not None and delivery is not None
         self._vouching = self._session.segment
-        return self._assembler.frame(time, "delivery", [delivery])
+        return self.assembler.frame(time, "delivery", [delivery])
 
     def _fetch(
         self,
@@ -205,7 +220,7 @@ class Input:
         if delivered is None:
             return None
         reply, body, attachment = delivered
-        if self._assembler is None:
+        if self.assembler is None:
             schedule = codec.decode(session.schedules[self._name].data, RankSchedule)
             self._take_schedule(schedule)
         if self._direct is not None:
@@ -213,7 +228,7 @@ class Input:
         elif reply.board and session.inbox and attachment == session.attachment:
             every, word = self.coupling.input.every, self.cursor.word
             with suppress(OSError):  # At the process's limits, the holders deliver.
-                self._source = BoardSource(session, session.inbox, reply.board, every, word)
+                self.source = BoardSource(session, session.inbox, reply.board, every, word)
         return body.data if body else None
 
     def _await_delivery(
@@ -228,7 +243,7 @@ class Input:
         if poll.late is not None:
             session.poller.wait(0)  # This life may have been replaced since.
         deadline += poll.extra_time()
-        get = m.Get(self._name, poll.time, True, self._assembler is None, board)
+        get = m.Get(self._name, poll.time, True, self.assembler is None, board)
         call = session.submit(get, m.Delivery)
         session.wait_until(
             call, lambda: has_late() or bool(arrived and arrived()), deadline, poll=poll
@@ -248,16 +263,16 @@ class Input:
         self.has_sources = schedule.will_have_sources or any(each.size for each in part.finishes)
         self._finishes = part.finishes
         if part.lanes:
-            self._source = self._direct = DirectSource(self._session, self.coupling, part.lanes)
-            self._layout = "packets"
-        self._assembler = self._assembler_type()(self.coupling, schedule, self._registration)
-        self._builds_ahead = ahead.pays(self._assembler)
+            self.source = self._direct = DirectSource(self._session, self.coupling, part.lanes)
+            self.layout = "packets"
+        self.assembler = self._assembler_type()(self.coupling, schedule, self._registration)
+        self.builds_ahead = ahead.pays(self.assembler)
         del self._session.schedules[self._name]
 
     def _forget_schedule(self) -> None:
         """The read has other weights. As for a first get, the holders send its schedule."""
-        self._served = self._assembler = self._source = self._direct = self._next_frame = None
-        self._unconfirmed, self._layout = None, "bundles"
+        self._served = self.assembler = self.source = self._direct = self.next_frame = None
+        self._unconfirmed, self.layout = None, "bundles"
 
     def _assembler_type(self) -> type[FrameAssembler]:
         return assembler_for(self.coupling.input)

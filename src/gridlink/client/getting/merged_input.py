@@ -23,10 +23,10 @@ class PartInput(Input):
     _is_whole = False
 
     @property
-    def assembler(self) -> PartAssembler:
+    def part_assembler(self) -> PartAssembler:
         """Once it has made a get."""
-        assert isinstance(self._assembler, PartAssembler)
-        return self._assembler
+        assert isinstance(self.assembler, PartAssembler)
+        return self.assembler
 
     def _assembler_type(self) -> type[PartAssembler]:
         return PartAssembler
@@ -90,7 +90,7 @@ class MergedInput:
                 if part is not self._last:
                     words, at, unread = part.commit(time)
                     words[at], self._held[part.cursor] = unread, time
-        assemblers = [part.assembler for part in self.parts.values()]
+        assemblers = [part.part_assembler for part in self.parts.values()]
         if self._merger is None or self._merger.parts != assemblers:  # Each plan has its own.
             self._merger = Merger(self.coupling, self._share, assemblers)
         frame, read = self._merger.merge(time), self.coupling.input

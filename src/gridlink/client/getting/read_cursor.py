@@ -58,7 +58,7 @@ class ReadCursor:
         """This life has made no read, or only those of the `initial` file."""
         self.carrier: PendingCall[Any] | None = None
         """The call of this attachment that tells the holders of `next`."""
-        self._noted_in: RankSegment | None = None
+        self.noted_in: RankSegment | None = None
         """The segment whose note of the last read does that instead."""
         self.receipt: ReadReceipt = [0], 0, 0
         self._unseen = False
@@ -129,7 +129,7 @@ class ReadCursor:
 
     def is_saved(self) -> bool:
         carrier, session = self.carrier, self._session
-        if session.segment is None or session.segment is self._noted_in:
+        if session.segment is None or session.segment is self.noted_in:
             return session.segment is not None
         return bool(carrier and carrier.reply and carrier.attachment == session.attachment)
 
@@ -150,9 +150,9 @@ class ReadCursor:
         self.next = unread = time + self._every
         self.carrier, self.is_initial = None, False
         if segment is None or session.is_synced or session.has_aborted:
-            self._noted_in, session.has_aborted = None, False
+            self.noted_in, session.has_aborted = None, False
             return self.send()
-        self._noted_in = segment
+        self.noted_in = segment
         session.tell_noted(m.Noted(self._name, time), unread >= segment.words[self.word + ALARM])
 
     def passed_initial(self, receipt: ReadReceipt) -> None:
@@ -162,7 +162,7 @@ class ReadCursor:
     def skip_to(self, time: int) -> None:
         """No producer is to wait for reads that cannot be made."""
         if self.next is not None:
-            self.next, self.carrier, self._noted_in = time, None, None
+            self.next, self.carrier, self.noted_in = time, None, None
         self._kept = self._unread = self.skipped_to = time
         self._reach = max(self._reach, time)  # A power cut may bring older reads back.
         self._session.submit(m.ReadDone(self._name, time, False, skips=True), m.Okay)
@@ -176,7 +176,7 @@ class ReadCursor:
         if self.next is not None and self.next > time:
             if self.carrier:  # The next attachment would repeat it, after the taking back.
                 self._session.calls.pop(self.carrier.message.ticket, None)
-            self.next, self.carrier, self._noted_in = time, None, None
+            self.next, self.carrier, self.noted_in = time, None, None
 
     def send(self) -> None:
         if self.carrier is None and not self.is_initial and self._session.attached:
@@ -204,6 +204,7 @@ class ReadCursor:
             self._session.submit(told, m.Okay)
 
     def _attached(self) -> None:
+        self.noted_in = None
         self._tell_taken_back()
         if not self.is_initial:
             self.carrier, self._unseen = None, not self._has_returned()

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from gridlink.client.frame import Budget, Frame
+from gridlink.client.frame import Budget, Frame, Out
 from gridlink.client.getting.assembler import FieldGroupAssembler, FrameAssembler, Layout
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import InputSpec
@@ -36,6 +36,7 @@ class ConvertingAssembler(FrameAssembler):
             for name in each.field_group.fields if bare.any() else ():
                 if isinstance(number := self._reads[name].fill, float):
                     self._fills[name] = (..., *np.nonzero(bare)), number
+        self.builds_in_place &= not self._fills
 
     def _conversion(self, field_group: FieldGroupAssembler) -> bytes | None:
         conversions = [
@@ -47,8 +48,8 @@ class ConvertingAssembler(FrameAssembler):
         return np.array(numbers, np.float64).tobytes() if any(conversions) else None
 
     @in_standard_mode
-    def frame(self, t: int, layout: Layout, rows: list[Buffer]) -> Frame:
-        frame = super().frame(t, layout, rows)
+    def frame(self, t: int, layout: Layout, rows: list[Buffer], into: Out | None = None) -> Frame:
+        frame = super().frame(t, layout, rows, into)
         for name, (cells, number) in self._fills.items():
             np.asarray(frame[name])[cells] = number
             np.ma.getmaskarray(frame[name])[cells] = False

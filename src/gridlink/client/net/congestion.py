@@ -26,14 +26,15 @@ class Congestion:
     def __init__(self, sock: socket.socket) -> None:
         self._sock, self._seen, self._fast, self._pieces = sock, False, False, 0
 
-    def adapt(self, piece: Body) -> None:
-        """Before a long piece is sent."""
-        if not (self._seen or self._fast) and self._queues():
+    def adapt(self, piece: Body) -> "Congestion | None":
+        """Before a long piece is sent. None once there is no need to look again."""
+        if not self._seen and self._queues():
             self._seen = True
             if len(piece.data) <= _MOST_WINDOWS * _WINDOW:  # Linux doubles what it is given.
                 self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _WINDOW // 2)
         if self._seen:
             piece.source = None  # A tunnel copies a file's pages anyway, and more slowly.
+        return None if self._fast else self
 
     def _queues(self) -> bool:
         """On a fast link, or on one host, a late answer means only that the broker is busy."""

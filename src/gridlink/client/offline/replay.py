@@ -13,8 +13,8 @@ from typing import Any
 
 import numpy as np
 
-from gridlink.client.frame import Frame, Out
-from gridlink.client.link import Deliver, Keep, Link, Receipt, unchanged
+from gridlink.client.frame import Deliver, Frame, Keep, Out, unchanged
+from gridlink.client.link import Link, Receipt
 from gridlink.client.model_time import model_time
 from gridlink.client.net.discovery import REPLAY_FROM, find_rank
 from gridlink.client.offline.merges import (
@@ -26,7 +26,7 @@ from gridlink.client.offline.merges import (
 from gridlink.client.offline.playback import Playback
 from gridlink.client.offline.recording import adopt, read_label, sign, write_label
 from gridlink.client.offline.recording_file import CountedTrack, Sent, Track, of_counted, take_back
-from gridlink.client.out.arrays import OutArrays, forms_of
+from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.client.putting.labels import Labels
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -205,7 +205,7 @@ class ReplayLink(Link):
             coupling = self.couplings[input]
             frame = keep(self._labels.named(playback.frame(time), coupling))
             if out is not None:
-                arrays = OutArrays(out, forms_of(coupling, self.cell_shapes), edited=True)
+                arrays = OutArrays(out, OutForms(coupling, self.cell_shapes, edited=True))
                 arrays.check(frame)
                 arrays.fill(frame)
             deliver(frame)

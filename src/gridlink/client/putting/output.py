@@ -21,14 +21,16 @@ from gridlink.plan.schedule import SendTable
 from gridlink.regrid.blocks import padded
 from gridlink.regrid.sparse_operator import Program
 from gridlink.wire import messages as m
-from gridlink.wire.body import Body
+from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
-from gridlink.wire.segment import credit_word
+from gridlink.wire.segment import THROTTLED, RankSegment, credit_word
 
 log = logging.getLogger("gridlink")
 
 _SEND_FROM_FILE = 128 << 10
 """A piece this long is sent from its segment, which spares the kernel a copy."""
+_USUAL_WAITS, _USUAL_WAIT = 4, 0.02
+"""A put that these do not see saved is watched over by the session."""
 _RECORD, _FOR_EACH_NAME = 256, 96
 """Room for a put's record in its slot, and for each set of rows that it names."""
 
@@ -41,6 +43,15 @@ class _Rows(NamedTuple):
     lag: Interval
     capacity: int
     programs: list[Program]
+
+
+class _Slot(NamedTuple):
+    """Views of a slot, which are made when the output first has it."""
+
+    piece: Buffer
+    orders: list[tuple[Any, ...]]
+    rows: list[tuple[int, int]]
+    """For each order: its plan, and where in the slot its rows begin."""
 
 
 class Output:
@@ -99,21 +110,16 @@ class Output:
         segment = session.segment
         unanswered = session.unanswered_slots() if session.calls else ()
         slot = -1 if segment is None else segment.take_slot(self._slot_size, unanswered)
-        orders: list[tuple[Any, ...]] = []
-        rows: list[tuple[int, int]] = []
         if segment is None or slot < 0:
-            memory = np.empty(self._writer.capacity, np.uint8)
+            memory, orders, rows = _Slot(np.empty(self._writer.capacity, np.uint8), [], [])
         else:
-            view, at = segment.memory.view, self._writer.capacity
-            memory = view(slot, at)
-            for plan, every, lag, capacity, programs in self._rows.values():
-                if not (time + lag) % every:
-                    orders.append((view(slot + at, capacity), *programs))
-                    rows.append((plan, at))
-                at += capacity
+            due: tuple[int, ...] = ()
+            for plan, every, lag in self._rarer:
+                due += () if (time + lag) % every else (plan,)
+            memory, orders, rows = self._slots.get((slot, due)) or self._prepare(segment, slot, due)
         put = m.Put(name, time, slot, self._extent)
         if lanes := sender.due(name, time) if sender.routes else None:
-            orders += sender.orders(lanes)
+            orders = [*orders, *sender.orders(lanes)]
         try:
             put.size, put.digest, sizes = self._writer.write(fields, memory, orders)
             self._lanes, piece = sender.lanes, Body(memory[: put.size], put.digest)
@@ -128,9 +134,9 @@ class Output:
         if segment is None or segment is not session.segment:
             put.slot = -1
         elif slot >= 0:
-            put.commits = not segment.throttled
-            if rows:
-                put.rows = [(p, at, at + size) for (p, at), size in zip(rows, sizes, strict=False)]
+            put.commits = not segment.words[THROTTLED]
+            for k, (plan, at) in enumerate(rows):
+                put.rows.append((plan, at, at + sizes[k]))
             if put.size >= _SEND_FROM_FILE:
                 piece.source = segment.memory.file, slot
         self._pending_time = self.repeatable = time
@@ -139,10 +145,25 @@ class Output:
         call.answered = self._answered
         return call
 
+    def _prepare(self, segment: RankSegment, slot: int, due: tuple[int, ...]) -> _Slot:
+        """With the rows that every put has, and those of the rarer plans that are `due`."""
+        view, at = segment.memory.view, self._writer.capacity
+        prepared = _Slot(view(slot, at), [], [])
+        for plan, every, lag, capacity, programs in self._rows.values():
+            if plan in due or (plan, every, lag) not in self._rarer:
+                prepared.orders.append((view(slot + at, capacity), *programs))
+                prepared.rows.append((plan, at))
+            at += capacity
+        return self._slots.setdefault((slot, due), prepared)
+
     def finish(self, call: PendingCall[m.PutAck]) -> None:
         """Wait for the acknowledgement of the put in flight. If that fails, it is given up."""
+        session, waits = self._session, _USUAL_WAITS
         try:
-            self._await_answer(call)
+            while call.reply is None and waits and session.attached and session.calls:
+                waits = waits - 1 if not session.fatal and session.poller.wait(_USUAL_WAIT) else 0
+            if self.pending:
+                self._await_answer(call)
         except BaseException:
             self._session.drop(call)
             self.pending = None
@@ -219,7 +240,7 @@ class Output:
         self.unsaved = max(self.unsaved, time + self.period)
         self._held_from = max(call.reply.held_from, self.unsaved)
         if call.reply.outcome == "same" and not call.raised:  # Nothing is left for `redeem`.
-            self.expected, self.interrupted, self.pending = time + self.period, None, None
+            self.expected, self.pending = time + self.period, None
 
     def _await_credit(self, time: int) -> None:
         session = self._session
@@ -251,7 +272,9 @@ class Output:
 
     def _size_slots(self) -> None:
         """A page costs nothing until it is written, so slots have room for rows from the start."""
-        piece = self._writer.capacity
+        piece, plans = self._writer.capacity, self._rows.values()
+        self._slots: dict[tuple[int, tuple[int, ...]], _Slot] = {}
+        self._rarer = [rows[:3] for rows in plans if rows.every != self.period]
         self._extent = piece + sum(rows.capacity for rows in self._rows.values())
         names = len(self._rows) + 2
         needed = self._extent + _RECORD + _FOR_EACH_NAME * names
