@@ -40,6 +40,7 @@ CASES = [
     Case("mark", "mark", "BAD_DISKS=2"),
     Case("mark", "mark_one_bad_disk", "BAD_DISKS=1 MARKS_LAG=true"),
     Case("roll", "roll", "FLAW=none"),
+    Case("seats", "seats", "FLAW=none"),
     Case("close", "close", "QUESTIONS=3"),
     Case("detach", "detach", "GUEST=false"),
     Case("detach", "detach_and_restart", "CHECKPOINTS=true STEPS=2"),
@@ -195,6 +196,10 @@ CASES = [
     flaw("roll", "copy_names_nothing", "overwrite"),
     flaw("roll", "copy_joins_any", "overwrite"),
     flaw("roll", "copy_names_itself", "no stranger"),
+    flaw("seats", "seatings_meet", "lacks a committed write"),
+    flaw("seats", "vote_at_once", "lacks a committed write"),
+    flaw("seats", "learn_from_one", "lacks a committed write"),
+    flaw("seats", "keep_old_disk", "lacks a committed write"),
     # Rule 18, and its limit
     flaw("trace", "far_alone", TWO_VERSIONS, "BAD_DISKS=1"),
     flaw("trace", "stop_waiting", TWO_VERSIONS, "BAD_DISKS=1"),

@@ -101,7 +101,9 @@ class Seeds:
     def move(self):
         """Give all three new addresses, as the next job of a chain does."""
         self.addresses = [free_address() for _ in range(3)]
-        self.urls = [f"https://{host}:{port}" for host, port in proxy_addresses(self.addresses)]
+        self.urls = [
+            f"https://{host}:{port}" for host, port in proxy_addresses(self.addresses).values()
+        ]
         self.login = seed_login(self.folder)
         self.store = EtcdStore(self.urls, "gridlink", self.login)
         self.gateway = Gateway(self.urls, self.login)

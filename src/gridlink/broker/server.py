@@ -27,6 +27,7 @@ from gridlink.broker.storage.ack_mark import MarkFiles
 from gridlink.broker.storage.kept_records import RecordsFile
 from gridlink.broker.storage.own_disk import OwnDisk
 from gridlink.cluster.changeover import are_all_agreed
+from gridlink.cluster.store.embedded_etcd.seat import Seat
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError
 from gridlink.util.last_answer import LastAnswer
@@ -70,7 +71,7 @@ def serve(
 ) -> RunRecord:
     """Be a broker until the run stops or SIGTERM comes, and give what it last knew of the run.
 
-    A broker with a store is a seed. It also leaves as soon as `why_leave` gives a reason.
+    It also leaves as soon as `why_leave` gives a reason.
     """
     _tune_process()
     try:
@@ -95,6 +96,8 @@ def serve(
         identity=identity,
         protocol=PROTOCOL,
     )
+    if isinstance(store, Seat):
+        card = store.begin(card)
     if card.cores < 1:
         # With more brokers than cores, each had better wait its turn and then find several
         # messages, than wake to cold caches for each one.
@@ -151,6 +154,7 @@ class Server:
         self._folder, self.now, self._ended = folder, time.monotonic, ended
         self._manifest = folder.manifest()
         self._format = self._manifest.format
+        self._store = store
         self._local_seeds = LastAnswer(self._read_seeds)
         self._token, self._folder_run = folder.token(), folder.run_id()
         advertised = [sockets.numeric(card.address)]
@@ -281,6 +285,8 @@ class Server:
         return connection
 
     def seeds(self) -> list[str]:
+        if isinstance(self._store, Seat):
+            return self._store.addresses()
         return self._manifest.seeds or self._local_seeds()
 
     def _read_seeds(self) -> list[str]:

@@ -1,7 +1,7 @@
 """The coordinator: membership, placement, and the run's start and stop. No step goes through it."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
@@ -39,6 +39,7 @@ from gridlink.cluster.namesakes import Namesakes
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.recovery.roll_call import RollCall
+from gridlink.cluster.recovery.voters import Voters
 from gridlink.cluster.slow_machines import SlowMachines
 from gridlink.cluster.stopping import Stopping
 from gridlink.cluster.store.interface import RECOVERED
@@ -51,6 +52,7 @@ from gridlink.wire.env import Env, Peer, Timer
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.records import NEVER, STOPPED, Placement, not_back
 from gridlink.wire.report import Failure
+from gridlink.wire.seating import Seating
 
 log = logging.getLogger(__name__)
 
@@ -69,6 +71,7 @@ class Coordinator:
         card: BrokerInfo,
         records: WriteBatcher,
         terms: Mapping[str, str],
+        seating: Callable[[], Seating] = Seating,
     ) -> None:
         """Only machines that share no folder have `terms`."""
         self._records, self._card, self._apart = records, card, bool(terms)
@@ -94,6 +97,7 @@ class Coordinator:
         self._namesakes = Namesakes(self._brokers, self.receive, spec.lost)
         half_rebuilt = bool(records.committed.get(REPLACING))
         self._roll_call = RollCall(self.view, self._brokers, self._apart, half_rebuilt)
+        self._voters = Voters(self.view, self._brokers, records, seating)
         self._is_leaving = False
         self._served: set[str] = set()
         """The shards of which this coordinator has made an epoch active."""
@@ -326,6 +330,8 @@ class Coordinator:
         if run.waking and self._brokers.known[broker.holder.name].generation <= run.generation:
             self._generations.stay()
         self._roll_call.admitted(enlist.card)
+        if self._roll_call.has_found_a_new_run:
+            self._voters.spread()
         for shard, mark in enlist.marks.items():
             if (old := self.view.placements.get(shard)) and (new := marked(old, mark)):
                 self._publish(f"placement/{shard}", new)
@@ -430,7 +436,9 @@ class Coordinator:
     def _is_early(self, request: m.Request) -> bool:
         run, begins_job = self.view.run, isinstance(request, m.Relaunch) and bool(request.job)
         joins = isinstance(request, m.RegisterRank | m.Relaunch) and bool(self._roll_call.waiting)
-        return run.waking or joins or (begins_job and self._roll_call.is_open and not run.stopping)
+        if run.waking or joins or self._voters.is_leaving_store:
+            return True
+        return begins_job and self._roll_call.is_open and not run.stopping
 
     def _finish(self, finish: m.Finish) -> m.Reply:
         """Where all recover together, a rewind may yet start the finished ranks again."""
@@ -554,6 +562,8 @@ class Coordinator:
             return self._suspend_shards()
         if view.run.stopping:
             return self._finish_stopping()
+        if self._card.voter and not self._stopping.request:
+            self._voters.review()
         if not self._generations.gathering():
             if not (self._apart and self._gains.holds_the_job(waited)):
                 self._review_shards(waited)

@@ -10,7 +10,7 @@ coordinator alone still sees it, and a coordinator that has lost the store is re
 """
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from itertools import count
 from math import inf
 from typing import Any
@@ -24,6 +24,7 @@ from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from gridlink.wire.env import Env, Peer, Timer
 from gridlink.wire.folder import BrokerInfo
+from gridlink.wire.seating import Seating
 
 log = logging.getLogger(__name__)
 
@@ -41,10 +42,17 @@ _PULSE_KEY = "pulse"
 
 class Candidate:
     def __init__(
-        self, env: Env, spec: RunSpec, card: BrokerInfo, store: Store, terms: Mapping[str, str]
+        self,
+        env: Env,
+        spec: RunSpec,
+        card: BrokerInfo,
+        store: Store,
+        terms: Mapping[str, str],
+        seating: Callable[[], Seating],
+        followed_term: int,
     ) -> None:
         self._env, self._spec, self._card, self._store = env, spec, card, store
-        self._terms = terms
+        self._terms, self._seating = terms, seating
         self.coordinator: Coordinator | None = None
         self._records: WriteBatcher | None = None
         self._seekers: dict[Peer, bool] = {}
@@ -62,7 +70,7 @@ class Candidate:
         self._seen_since = env.now()
         self._seen_term, self._term_since = 0, env.now()
         self._ended_term = -1
-        self._followed_term = 0
+        self._followed_term = followed_term
         """The highest that a broker has named, which is past the store's after `recover`."""
         self._busy = False
         self._complaint = ""
@@ -87,6 +95,8 @@ class Candidate:
                 peer.probe_rarely(message.probe_every)
             if message.seed and message.life != self._card.life:
                 self._followers[peer] = False
+            else:
+                self._followers.pop(peer, None)
             if self.coordinator:
                 peer.send(m.LeaderInfo(self._term))
         elif peer not in self._seekers:
@@ -105,6 +115,11 @@ class Candidate:
         elif ended_term is not None:
             self._ended_term, self._heard_at = ended_term, -inf
             self._alarm.set()
+
+    def end(self) -> None:
+        """This broker has lost its seat."""
+        self._alarm.cancel()
+        self._abdicate()
 
     def refer(self, leader: int | None) -> None:
         """This seed's own broker follows the seed in that place."""
@@ -177,7 +192,7 @@ class Candidate:
     def _kept(self, still_leader: bool, pulse: bytes) -> None:
         if still_leader:
             self._stored, self._stored_at = pulse, self._env.now()
-            self._seeds = 3 if len(self._followers) >= 2 else len(self._env.seeds())
+            self._seeds = 3 if len(self._followers) >= 2 else min(3, len(self._env.seeds()))
             self._send_pulses()
         else:
             self._abdicate()
@@ -190,7 +205,7 @@ class Candidate:
         term, standing, _ = msgspec.msgpack.decode(pulse) if pulse else (0, None, 0)
         self._note_term(term, now)
         ended = standing is None or term == self._ended_term or self._is_past_life(standing)
-        if not ended and now - self._seen_since < self._patience(now):
+        if self._alarm.cancelled or (not ended and now - self._seen_since < self._patience(now)):
             return self._idle()
         term = max(term, self._followed_term)
         ballot = msgspec.msgpack.encode((term + 1, self._card.name, self._card.life))
@@ -201,7 +216,7 @@ class Candidate:
 
         def counted(values: dict[str, bytes] | None) -> None:
             self._idle()
-            if values is not None:
+            if values is not None and not self._alarm.cancelled:
                 self._lead(term + 1, ballot, values)
 
         self._env.work("store", stand, counted, self._idle)
@@ -225,7 +240,9 @@ class Candidate:
         self._records = records = WriteBatcher(
             self._env, self._store, ballot, values, self._abdicate
         )
-        self.coordinator = Coordinator(self._env, self._spec, self._card, records, self._terms)
+        self.coordinator = Coordinator(
+            self._env, self._spec, self._card, records, self._terms, self._seating
+        )
         for peer in self._seekers:
             peer.send(m.LeaderInfo(term))
 

@@ -138,6 +138,7 @@ class Membership:
             past = [*record.past[-7:], record.card.life] if record else []
             record = self.known[card.name] = BrokerRecord(card, generation, past=past)
             self.slow.pop(card.name, None)
+        record.card = card  # It may have gained or lost a seat.
         self._records.write(f"broker/{card.name}", record)
         if earlier := self.by_name.get(card.name):
             self.by_peer.pop(earlier.peer, None)

@@ -17,6 +17,7 @@ import msgspec
 import psutil
 from msgspec import Struct
 
+from gridlink.cluster.store.embedded_etcd.seat import Seat
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch import locks, map_digests, stop_note
@@ -26,6 +27,7 @@ from gridlink.util.logs import log_as_broker
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder, RunManifest
 from gridlink.wire.identity import Identity
+from gridlink.wire.status import SEEDS
 
 LOOPBACK = "127.0.0.1"
 EVERYWHERE = "0.0.0.0"
@@ -107,7 +109,8 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
         return "" if reason and self.shared_host and locks.supervised(folder) else reason
 
     def _store(self, folder: RunFolder) -> Store | None:
-        if self.seed is None:
+        seeds = folder.manifest().seeds
+        if self.seed is None and (self.shared_host or self.etcd or len(seeds) != SEEDS):
             return None
         if self.shared_host:
             from gridlink.cluster.store.sqlite_store import SqliteStore
@@ -122,13 +125,10 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
                 return found.identity.run if found else ""
 
             shared = EtcdStore(self.etcd, run_prefix(folder.token()), Login.from_environment())
-            seeds = folder.manifest().seeds
             local = all(is_loopback(split_address(seed)[0]) for seed in seeds)
             return Tenancy(shared, own_run, [*seeds, socket.gethostname()] if local else seeds)
-        from gridlink.cluster.store.embedded_etcd.member import EtcdMember
-
-        seeds, data = folder.manifest().seeds, folder.data_dir(self.name)
-        return EtcdMember(seeds, self.seed, data, folder.token(), listen=self.listen)
+        data, may_open_port = folder.data_dir(self.name), not self.port
+        return Seat(seeds, self.seed, data, folder.token(), self.listen, may_open_port)
 
 
 def _terms(folder: RunFolder) -> dict[str, str]:

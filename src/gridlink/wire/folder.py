@@ -27,6 +27,7 @@ from gridlink.wire.identity import (
     was_rewritten,
 )
 from gridlink.wire.records import Holder
+from gridlink.wire.seating import Voter
 
 FORMAT = 4
 """Format 3 has no changeovers, and no `storage.recover`. Those before it have no identity or
@@ -89,6 +90,8 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
     """That of its messages. Before protocol 6, it did not say."""
     domain: str = ""
     """The rack or blade with which its machine may fail, if that is known."""
+    voter: Voter | None = None
+    """If it can be given a seat in the run's own etcd."""
 
     @property
     def holder(self) -> Holder:

@@ -14,6 +14,7 @@ from gridlink.cluster import membership
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer, Timer
 from gridlink.wire.folder import BrokerInfo
+from gridlink.wire.seating import Seating
 
 _DIALS_A_TICK = 100
 """By all the brokers together, to a seed that is not up. Refusing more would delay its start."""
@@ -31,11 +32,15 @@ _CLAIMS_REST = 1e-4
 
 class CoordinatorClient:
     def __init__(
-        self, context: Context, card: BrokerInfo, enlistment: Callable[[], m.RegisterBroker]
+        self,
+        context: Context,
+        card: BrokerInfo,
+        enlistment: Callable[[], m.RegisterBroker],
+        seating: Callable[[], Seating],
     ) -> None:
         self._context, self._card, self._enlistment = context, card, enlistment
         self._seeds: dict[str, Peer] = {}
-        self._rest = 0
+        self._rest, self._seating = 0, seating
         self.term = 0
         self._tickets = count(1)
         self._relayed: dict[int, tuple[Peer, int, m.Request]] = {}
@@ -64,6 +69,14 @@ class CoordinatorClient:
             for address in () if self._alone else seeds:
                 self._seek(address)
 
+    def reseated(self, card: BrokerInfo) -> None:
+        """There is news of the voters. `card` says whether this broker is one now."""
+        has_changed, self._card, self._alone = card is not self._card, card, 0
+        for peer in self._seeds.values() if has_changed else ():
+            self._greet(peer)
+        for address in self._context.env.seeds():
+            self._seek(address)
+
     def _brokers(self) -> int:
         return max(self._card.machines, self._context.subscriptions.run_shards)
 
@@ -72,11 +85,15 @@ class CoordinatorClient:
         return round(self._card.machines * (least + spread * (self._card.life % 1000) / 1000))
 
     def _seek(self, address: str) -> None:
-        if address in self._seeds and not self._seeds[address].closed:
-            return
+        if address not in self._seeds or self._seeds[address].closed:
+            self._seeds[address] = self._context.env.dial(address)
+            self._greet(self._seeds[address])
+
+    def _greet(self, peer: Peer) -> None:
         card = self._card
         probe_every = 0 if card.seed else self._brokers() // _PROBES_A_SECOND
-        peer = self._seeds[address] = self._context.env.dial(address)
+        if (seating := self._seating()).number:
+            peer.send(m.Seated(seating))
         alone = self._alone > 0 and len(self._seeds) == 1
         peer.send(m.FindLeader(card.seed, card.life, probe_every, alone))
         if probe_every:

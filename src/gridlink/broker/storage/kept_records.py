@@ -23,7 +23,7 @@ from gridlink.wire.env import Env, Timer
 log = logging.getLogger(__name__)
 
 FILE = "records"
-_REST = 20
+_REST = 4
 """After a write, the next waits so many times as long as that one took."""
 _LONGEST_REST = 1.0
 

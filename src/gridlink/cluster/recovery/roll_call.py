@@ -52,6 +52,10 @@ class RollCall:
         is_short = len(self._shares) < self._machines
         return bool(self.waiting) or (is_short and not (self._view.placements or self._earlier))
 
+    @property
+    def has_found_a_new_run(self) -> bool:
+        return self.is_blank and 0 < self._machines <= len(self._shares) and not self.why_refuse()
+
     def admitted(self, card: BrokerInfo) -> None:
         self._earlier.pop(card.name, None)
         if card.machines and self._apart:

@@ -14,6 +14,7 @@ from gridlink.wire.records import (
     Stamp,
 )
 from gridlink.wire.report import Failure, Health, Pace, ProgressSummary, RankReport, WaitEdge
+from gridlink.wire.seating import Seating
 
 
 class FindLeader(Message):
@@ -26,6 +27,12 @@ class FindLeader(Message):
     """Seconds between the kernels' checks of this connection, in a large run."""
     alone: bool = False
     """It asks no other seed for now, and so wants a `LeaderHint`."""
+
+
+class Seated(Message):
+    """Who the voters are, once they are not just the seeds. It comes before any `FindLeader`."""
+
+    seating: Seating
 
 
 class LeaderHint(Message):

@@ -2,7 +2,6 @@
 
 import logging
 import os
-import shutil
 import subprocess
 import sys
 import threading
@@ -16,6 +15,7 @@ import msgspec
 from gridlink.cluster.store.embedded_etcd import supervisor
 from gridlink.cluster.store.embedded_etcd.bootstrap import SEEDS
 from gridlink.cluster.store.embedded_etcd.credentials import seed_login, write_credentials
+from gridlink.cluster.store.embedded_etcd.program import which_etcd
 from gridlink.cluster.store.embedded_etcd.proxy import Address
 from gridlink.cluster.store.embedded_etcd.supervisor import Orders, Report
 from gridlink.cluster.store.etcd_store import EtcdStore
@@ -32,8 +32,7 @@ _MOST_PATIENCE = 32
 
 
 def find_etcd() -> str:
-    path = os.pathsep.join([*os.get_exec_path(), os.path.dirname(sys.executable)])
-    if program := shutil.which("etcd", path=path):
+    if program := which_etcd():
         return os.path.abspath(program)
     raise ConfigError(
         "A seed broker needs etcd 3.4 or later on PATH. Install Debian's etcd-server or "
@@ -41,13 +40,16 @@ def find_etcd() -> str:
     )
 
 
-def proxy_addresses(seeds: Sequence[str]) -> list[Address]:
-    """Where each seed's member is reached: on the port after its broker's."""
+def proxy_addresses(seeds: Sequence[str]) -> dict[int, Address]:
+    """Where each seed's member is reached: on the port after its broker's.
+
+    A name in brackets stands for one whose address is not known.
+    """
     if len(seeds) != SEEDS:
         raise ConfigError(f"A run has {SEEDS} seeds, but {len(seeds)} were given: {list(seeds)}.")
-    brokers = [_address(seed) for seed in seeds]
-    proxies = [(host, port + 1) for host, port in brokers]
-    if len({*brokers, *proxies}) < 2 * SEEDS:
+    brokers = {at: _address(seed) for at, seed in enumerate(seeds) if not seed.startswith("(")}
+    proxies = {at: (host, port + 1) for at, (host, port) in brokers.items()}
+    if len({*brokers.values(), *proxies.values()}) < 2 * len(brokers):
         raise ConfigError(
             f"The seeds {', '.join(seeds)} overlap. Each uses its port and the next, "
             "so give seeds on one host ports at least 2 apart."
@@ -90,7 +92,8 @@ class EtcdMember:
         )
         self._prepare_folder()
         urls = self._orders.urls()
-        self._store = EtcdStore(urls[index:] + urls[:index], "gridlink", seed_login(self._folder))
+        in_turn = [urls[at] for at in sorted(urls, key=lambda at: (at - index) % SEEDS)]
+        self._store = EtcdStore(in_turn, "gridlink", seed_login(self._folder))
         self.state = "starting"
         """What the member is doing, in words for an operator."""
         self._established = self._recovered = False

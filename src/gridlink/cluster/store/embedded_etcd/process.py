@@ -12,7 +12,7 @@ import msgspec
 
 from gridlink.cluster.store.embedded_etcd.bootstrap import Answer, Mark
 from gridlink.cluster.store.embedded_etcd.proxy import CLIENT_SOCKET, peer_socket
-from gridlink.util.durable import write_whole
+from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.file_errors import StrictPath
 from gridlink.util.orphans import die_with
 from gridlink.wire import stamp
@@ -45,6 +45,16 @@ FOUNDING, REFUSAL = "disk/founding", "refusal"
 def ask_to_found(folder: Path) -> None:
     (folder / REFUSAL).unlink(missing_ok=True)
     (folder / FOUNDING).touch()
+
+
+def erase(folder: Path) -> None:
+    """Empty a member's disk, in a way that a crash cannot leave half done."""
+    disk, rubbish = folder / "disk", folder / "erased"
+    shutil.rmtree(rubbish, ignore_errors=True)
+    if disk.exists():
+        disk.rename(rubbish)
+        sync_folder(folder)
+        shutil.rmtree(rubbish)
 
 
 def peer_url(index: int) -> str:
@@ -88,11 +98,7 @@ class EtcdProcess:
         write_whole(self._mark_file, msgspec.json.encode(mark))
 
     def erase(self) -> None:
-        """Empty the disk, in a way that a crash cannot leave half done."""
-        rubbish = self._folder / "erased"
-        shutil.rmtree(rubbish, ignore_errors=True)
-        if self._disk.exists():
-            shutil.rmtree(self._disk.rename(rubbish))
+        erase(self._folder)
 
     def set_aside(self) -> Path:
         return self._disk.rename(self._folder / f"disk-{os.urandom(4).hex()}")

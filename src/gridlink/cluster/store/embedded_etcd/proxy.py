@@ -10,7 +10,7 @@ import contextlib
 import socket
 import ssl
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping
 from functools import partial
 from http.client import HTTPConnection, HTTPException
 
@@ -43,9 +43,9 @@ class TlsProxy:
     """Serves from a thread of its own. Sockets are named relative to the working folder."""
 
     def __init__(
-        self, seeds: Sequence[Address], index: int, login: Login, answer: Callable[[], Answer]
+        self, seeds: Mapping[int, Address], index: int, login: Login, answer: Callable[[], Answer]
     ) -> None:
-        self._others = {i: address for i, address in enumerate(seeds) if i != index}
+        self._others = {i: address for i, address in seeds.items() if i != index}
         self._port = seeds[index][1]
         self._index = index
         self._login = login

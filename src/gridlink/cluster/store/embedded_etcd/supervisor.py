@@ -55,7 +55,7 @@ class Orders(Struct, kw_only=True):
     program: str
     folder: str
     seeds: list[str]
-    proxies: list[Address]
+    proxies: dict[int, Address]
     index: int
     listen: str
     broker_pid: int
@@ -63,8 +63,8 @@ class Orders(Struct, kw_only=True):
     """Multiplies the time that this member is given. One that is starved needs more of it, and to
     replace it only makes it begin again."""
 
-    def urls(self) -> list[str]:
-        return [f"https://{host}:{port}" for host, port in self.proxies]
+    def urls(self) -> dict[int, str]:
+        return {at: f"https://{host}:{port}" for at, (host, port) in self.proxies.items()}
 
 
 class Report(Struct):
@@ -85,9 +85,9 @@ class EtcdSupervisor:
         self._etcd = EtcdProcess(orders.program, Path(orders.folder), orders.index)
         self._proxy = TlsProxy(orders.proxies, orders.index, login, self._public_answer)
         urls = orders.urls()
-        self._members = [Gateway([url], login) for url in urls]
+        self._members = {at: Gateway([url], login) for at, url in urls.items()}
         self._own = self._members[orders.index]
-        self._others = Gateway(urls[: orders.index] + urls[orders.index + 1 :], login)
+        self._others = Gateway([url for at, url in urls.items() if at != orders.index], login)
         self._established = False
         self._brief = min(_BRIEF * orders.patience, _LONGEST_CALL)
         self._trusted = self._disputed = False
@@ -207,7 +207,8 @@ class EtcdSupervisor:
                 if not self._established:
                     self._call_roll()
                 self._tell("serving" if self._established else "waiting for the other members")
-                for rest in [1.0] * MARK_EVERY if self._established else [POLL]:
+                is_settled = self._established and not self._founds
+                for rest in [1.0] * MARK_EVERY if is_settled else [POLL]:
                     if not self._etcd.obituary():
                         time.sleep(rest)
                 continue

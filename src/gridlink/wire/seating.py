@@ -1,0 +1,66 @@
+"""Which three brokers vote in the run's own etcd, and so may be the coordinator.
+
+There are three seats, and at first the seeds have them. Brokers pass the seating on to each other,
+since they need it to find the store.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gridlink.wire.status import SEEDS
+
+
+class Voter(Struct, frozen=True):
+    """A broker that can run a member of etcd."""
+
+    disk: str
+    """Random, and kept in its data folder. A broker with an empty one is another voter."""
+    name: str
+    seed: int | None
+    """Its place in `--seeds`, if it has one."""
+    address: str = ""
+    """The broker's. It is empty until that has been heard of in this job."""
+    port: int = 0
+    """The member's."""
+    started: float = 0.0
+
+
+class Seating(Struct, frozen=True):
+    number: int = 0
+    """Rises whenever a seat changes hands."""
+    voters: tuple[Voter | None, ...] = (None,) * SEEDS
+    """None is for the seed in that place, whatever its disk."""
+    run: str = ""
+    """Empty if the run had no identity yet."""
+    since: tuple[int, ...] = (0,) * SEEDS
+    """For each seat, the number of the seating in which it was last given."""
+
+    @property
+    def key(self) -> str:
+        """It is part of the members' certificate, so those of two seatings never meet."""
+        disks = (voter.disk if voter else "seed" for voter in self.voters)
+        return f" {self.number} {' '.join(disks)}" if self.number else ""
+
+    def seat_of(self, voter: Voter) -> int | None:
+        for seat, seated in enumerate(self.voters):
+            if seated.disk == voter.disk if seated else voter.seed == seat:
+                return seat
+        return None
+
+    def giving(self, seats: Mapping[int, Voter | None], run: str) -> "Seating":
+        voters = tuple(seats.get(seat, old) for seat, old in enumerate(self.voters))
+        since = tuple(self.number + 1 if seat in seats else n for seat, n in enumerate(self.since))
+        return Seating(self.number + 1, voters, run, since)
+
+    def informed(self, news: Sequence[Voter | None]) -> "Seating":
+        """With the latest address of each voter."""
+        known = sorted(filter(None, (*news, *self.voters)), key=lambda voter: voter.started)
+        latest = {voter.disk: voter for voter in known}
+        return replace(self, voters=tuple(each and latest[each.disk] for each in self.voters))
+
+    def for_storing(self) -> "Seating":
+        """In the next job, or in a copy of the run, an address would be some other broker's."""
+        voters = (each and Voter(each.disk, each.name, each.seed) for each in self.voters)
+        return replace(self, voters=tuple(voters))
