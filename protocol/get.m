@@ -8,7 +8,7 @@ type Flaw: enum {
   far_unasked, poll_keeps_answer, wordless_unlogged, get_before_okay, get_unfenced, no_advance,
   trust_any_word, note_in_new_word, release_last_read, release_by_word,
   confirms_no_offer, returns_unnoted, withdraws_any_offer, join_forgets_offer,
-  confirms_no_cursor, join_lacks_kept };
+  confirms_no_cursor, join_lacks_kept, seal_drops_calls, attach_drops_calls, grant_outlives_life };
 
 const FLAW: none; READS: 3; LIVES: 2; FAILOVERS: 1; RETRIES: 1;
   SYNCED: false;   -- every cursor goes by the log
@@ -52,6 +52,8 @@ var
   rank: array [Life] of Rank;
   words: array [Life] of Words;
   far, near: Holder;
+  granted: 0..LIVES;                   -- whose confirmations and notes far's threads serve
+  untaken: boolean; served: Cursor;    -- far's cursor, with those that Python has yet to take in
   log: array [0..1] of Entry;
   watched: record life, owner: 0..LIVES; time, noted: Count; end;   -- `life` is 0 once it is closed
   floor: Count;                        -- the producer has released the reads before this one
@@ -101,7 +103,21 @@ procedure apply(var c: Cursor; e: Entry); begin
   end;
 end;
 
+procedure take_in(); begin
+  if untaken then far.cursor := served; end;
+  untaken := false; clear served;
+end;
+
+procedure serve(); begin if !untaken then served := far.cursor; untaken := true; end; end;
+
+-- Python has served the call itself, unless it was granted, and then grants the like.
+procedure end_call(l: Life); begin
+  if granted != l | served = far.cursor then take_in(); end;
+  if far.attached = l then granted := l; end;
+end;
+
 procedure order(kind: Kind; l: Life; time: Count); begin
+  take_in();
   alias e: log[log[0].kind = EMPTY ? 0 : 1] do
     e.kind := kind; e.life := l; e.caller := l; e.time := time;
     e.notes := kind != JOIN & rank[l].has_segment & (kind = GET | rank[l].has_read | FLAW = trust_any_word);
@@ -144,6 +160,7 @@ end;
 
 startstate begin
   clear rank; clear words; clear far; clear near; clear log; clear watched;
+  granted := 0; untaken := false; clear served;
   floor := 0; returned := 0; asked := 0; stopped_at := 0; got := 0; started := 0;
   rank[1].phase := DETACHED; lives := 1; failovers := FAILOVERS; retries := RETRIES;
   calm := false; finished := false;
@@ -162,7 +179,10 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
   end;
 
   rule "far hears the attachment" r.phase = ATTACHING & !r.far_heard ==> begin
-    if l < far.attached | l < far.joined then clear r; else far.attached := l; r.far_heard := true; end;
+    if l < far.attached | l < far.joined then clear r; return; end;
+    if FLAW != grant_outlives_life then granted := 0; end;
+    untaken := untaken & FLAW != attach_drops_calls; take_in();
+    far.attached := l; r.far_heard := true;
   end;
 
   rule "near hears the attachment" r.phase = ATTACHING & !r.near_heard ==> begin
@@ -190,19 +210,20 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
   ==> begin order(READ_DONE, l, r.tells); r.carrier := IN_LOG; end;
 
   rule "far hears of a note" !SYNCED & r.phase = ATTACHED & far.attached = l & r.carrier = SAVED
-  ==> begin pass(far.cursor, r.tells, false); end;
+  ==> begin serve(); pass(served, r.tells, false); end_call(l); end;
 
 ------------------------------------------------------------------------------------- A get
 
   rule "a get finds its cursor saved, and far confirms its life"
     r.has_read & r.get = NOT_BEGUN & r.next < READS & r.has_segment
     & (r.carrier = SAVED | FLAW = no_wait_for_cursor)
-    & ((r.phase = ATTACHED & far.attached = l) | FLAW = far_unasked)
+    & ((r.phase = ATTACHED & (far.attached = l | granted = l)) | FLAW = far_unasked)
   ==> begin
-    r.get := CLEARED; r.too_late := l < started;
-    if FLAW != confirms_no_offer then offer(far.cursor, r.next + 1, l); end;
+    r.get := CLEARED; r.too_late := l < started; serve();
+    if FLAW != confirms_no_offer then offer(served, r.next + 1, l); end;
     if !SYNCED & l = started then asked := most(asked, r.next); end;
-    if !SYNCED & r.next > far.cursor.kept & FLAW != confirms_no_cursor then ask(far.cursor, r.next); end;
+    if !SYNCED & r.next > served.kept & FLAW != confirms_no_cursor then ask(served, r.next); end;
+    end_call(l);
   end;
 
   rule "a poll times out, and the next begins" r.get = CLEARED | r.get = RECORDED ==> begin
@@ -274,6 +295,7 @@ end;
 ruleset from_near: boolean do
   rule "the shard fails over" failovers > 0 ==> begin
     failovers := failovers - 1;
+    granted := 0; untaken := untaken & FLAW != seal_drops_calls; take_in();
     if from_near then
       close_words(false);
       if FLAW != seal_drops_note then pass(near.cursor, noted(), false); end;

@@ -9,7 +9,8 @@ type Flaw: enum {
   none, overwrite, direct_repeat, no_life_fence, show_slot, show_at_far, check_then_store,
   no_socket_check, no_close, no_seal_drain, reopen, no_far_seal, merge, no_drain, no_catch_up,
   no_pin, abandon_quietly, pin_for_new_life, no_attach_drain, close_any_word,
-  guest_by_far, guest_by_near, attach_at_once, hedge };
+  guest_by_far, guest_by_near, attach_at_once, hedge,
+  seal_only_revokes, seal_keeps_grant, attach_only_revokes, attach_keeps_grant };
 
 const
   FLAW: none;
@@ -36,6 +37,8 @@ type
     state: State;
     attached: 0..LIVES;             -- the latest life that has attached here
     pinned: Item;                   -- at far: the last piece that it answered directly
+    granted: 0..LIVES; granted_step: Time;   -- at far: the put that a native thread may answer
+    landed: Item;                   -- one that it has answered, and Python has yet to take in
     log: array [0..1] of Entry;     -- at near: entries on their way from far
   end;
   Rank: record
@@ -94,6 +97,7 @@ function has_all(b: Name): boolean; begin
     return !broker[b].up | (forall t: Step do
       promised[t].form < PIECE
       | (s.steps[t].bits = promised[t].bits & s.steps[t].form >= PIECE)
+      | (broker[b].landed.step = t & broker[b].landed.bits = promised[t].bits)
       | (b = HOME & exists l: Life do segment[l].committed[t] = promised[t] end)
     end & (guest_told = 0 | (s.guest_from > 0 & s.guest_from <= guest_told)));
   end;
@@ -112,6 +116,16 @@ procedure keep(b: Name; t: Step; bits: 0..2); begin
   alias c: broker[b].state.steps[t] do
     if c.form = NOTHING then c.bits := bits; c.form := PIECE; end;
   end;
+end;
+
+procedure take_in(b: Name); begin alias far: broker[b] do
+  if far.landed.step > 0 then keep(b, far.landed.step, far.landed.bits); far.pinned := far.landed; end;
+  clear far.landed;
+end; end;
+
+procedure revoke(b: Name; only_revokes, keeps_grant: Flaw); begin
+  if FLAW != keeps_grant then broker[b].granted := 0; broker[b].granted_step := 0; end;
+  if FLAW != only_revokes then take_in(b); end;
 end;
 
 procedure drain(); begin
@@ -175,6 +189,7 @@ ruleset l: Life do alias r: rank[l]; far: broker[rank[l].view.far]; near: broker
 
   rule "far hears the attachment" r.phase = ATTACHING & !r.far_heard & far_serves(r.view) ==> begin
     if l < far.attached | l < far.state.life then clear r; return; end;
+    revoke(r.view.far, attach_only_revokes, attach_keeps_grant);
     assert r.saved < first_without(r.view.far, PIECE) "an acknowledged step is lost";
     if far.pinned.step > r.saved & FLAW != no_catch_up
        & !(FLAW = no_pin & far.state.steps[far.pinned.step].form = FOLDED)
@@ -219,6 +234,7 @@ ruleset l: Life do alias r: rank[l]; far: broker[rank[l].view.far]; near: broker
          | (FLAW = no_far_seal & has_slot & far.up & far.ready & far.view.source = r.view.far))
     ==> var fresh: boolean; begin
       if l < far.attached & FLAW != no_life_fence then clear r; return; end;
+      take_in(r.view.far);
       assert r.call.step <= first_without(r.view.far, PIECE) "an acknowledged step is lost";
       if GUEST & r.call.step > begun then begun := r.call.step; end;
       alias old: far.state.steps[r.call.step] do
@@ -232,7 +248,18 @@ ruleset l: Life do alias r: rank[l]; far: broker[rank[l].view.far]; near: broker
         r.phase := WAITING; clear far.pinned;
         if far.view.active then pass_on(r.view.far, WRITE, l, r.call.step, r.call.bits); end;
       end;
+      if r.view.near = HOME then far.granted := l; far.granted_step := first_without(r.view.far, PIECE); end;
     end;
+  end;
+
+  -- The piece is matched when it has landed, under the lock that revokes.
+  rule "far's thread answers a put"
+    r.phase = IDLE & r.call.step <= STEPS & r.view.near = HOME
+    & far.granted = l & far.granted_step = r.call.step
+  ==> begin
+    take_in(r.view.far);   -- The model's queue holds one.
+    if GUEST & r.call.step > begun then begun := r.call.step; end;
+    far.landed := r.call; far.granted_step := r.call.step + 1; r.phase := ANSWERED;
   end;
 
   rule "the rank commits"
@@ -293,10 +320,13 @@ ruleset b: Name do alias me: broker[b] do
     end;
   end;
 
+  rule "far takes in what has landed" me.landed.step > 0 & serves(b) ==> begin take_in(b); end;
+
   rule "a holder folds" MEAN & serves(b) & first_without(b, FOLDED) < first_without(b, PIECE) ==>
   begin me.state.steps[first_without(b, FOLDED)].form := FOLDED; end;
 
   rule "far takes a guest" GUEST & is_far(b) & me.state.guest_from = 0 ==> begin
+    take_in(b);
     me.state.guest_from := first_without(b, PIECE);
     pass_on(b, COUPLINGS, 0, me.state.guest_from, 0);
   end;
@@ -314,7 +344,8 @@ ruleset b: Name do alias me: broker[b] do
       if FLAW != no_close then for l: Life do segment[l].open := false; end; end;
       if FLAW != no_seal_drain then drain(); end;
     end;
-    clear me.log; clear me.pinned;
+    revoke(b, seal_only_revokes, seal_keeps_grant);
+    clear me.log; clear me.pinned; clear me.landed;
     me.view := placement; me.ready := placement.source = b;
     if placement.active then clear me; me.up := true; end;   -- It is no holder, and drops its copy.
   end;
@@ -353,7 +384,7 @@ ruleset b: Name do alias me: broker[b] do
     crashes > 0 & (complete[b] | holds(placement, b)) & forall c: Name do broker[c].up end
   ==> begin
     crashes := crashes - 1; me.up := false; me.attached := 0;
-    clear me.state; clear me.log; clear me.pinned;
+    clear me.state; clear me.log; clear me.pinned; clear me.landed; me.granted := 0; me.granted_step := 0;
     if b = HOME then for l: Life do segment[l].mapped := false; clear segment[l].committed; end; end;
   end;
 end; end;
