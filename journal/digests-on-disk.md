@@ -40,5 +40,5 @@ Far therefore does without a disk only once the coordinator has recorded that it
 
 What remains is one disk that is lost, and the other restored from seconds before the cut.
 
-The file is written anew after 128 KiB of appends. At 1 MiB, its rise and fall on two holders now and then failed the
+[native-lines.md](native-lines.md) tells how the usual put has since come to bypass the gate. Until then, the file was written anew after 128 KiB of appends. At 1 MiB, its rise and fall on two holders now and then failed the
 test that a long run's disk stays flat.

@@ -4,7 +4,7 @@
 
 In 0.5.0, Python handles 15 messages for each rank and step. A prototype halves the step by giving each rank a *line* to far,
 served by native threads that match calls against *grants* which Python wrote ahead. It has no failover, and bends rules 6,
-8 and 18. `protocol/line_put.m` and `line_get.m` check the amended rules. **The lines are not built yet.**
+8 and 18. Two small models checked the amended rules first, as told here. [native-lines.md](native-lines.md) tells what was then built.
 
 ## The rules
 
@@ -29,4 +29,4 @@ it as `repeated` for a later life.
 
 Each has one rank and one change of epoch. They omit rule 18's stuck disks, which `trace.m` has, receipts, room in a grant, and
 the bundles' threads. `line_put.m` has 60,000 states with two steps and two attachments, and 325,000 with one and three.
-`line_get.m` has 417. When the lines are built, their moves belong in `put.m` and `get.m`, beside the general path.
+`line_get.m` has 417. Their moves are now in `put.m` and `get.m`, beside the general path, and in `offers.m`: rules 24 and 25.

@@ -9,7 +9,7 @@
 #include <structmember.h>
 #include <sys/socket.h>
 
-enum { WANT_READ = 2, RECORD = 16 << 10, STRIDE = 128 << 10, CACHED = 512 << 10 };
+enum { WANT_READ = 2, RECORD = 16 << 10, STRIDE = 128 << 10 };
 enum { MOST_PARTS = 128, MOST_PAUSES = 16 };
 
 static struct { /* in the order of `_FUNCTIONS` in tls.py */
@@ -56,7 +56,7 @@ static Py_ssize_t decrypt(Records *self, const char *fresh, int count, char *mem
 static Py_ssize_t fill(Records *self, char *fresh, char *memory, Py_ssize_t room) {
     struct pollfd socket = {self->descriptor, POLLIN};
     const bool patient = self->patience && room > STRIDE;
-    room = Py_MIN(room, CACHED); /* The caller hashes it next. */
+    room = Py_MIN(room, INT_MAX);
     Py_ssize_t got = self->drained ? 0 : decrypt(self, NULL, 0, memory, room);
     for (int pauses = 0; 0 <= got && got < room && self->listening && !self->failure;) {
         ssize_t count = recv(self->descriptor, fresh, STRIDE, MSG_DONTWAIT);

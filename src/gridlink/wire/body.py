@@ -9,8 +9,8 @@ from xxhash import xxh3_128, xxh3_128_digest
 
 from gridlink.regrid.blocks import Buffer as Buffer
 
-_STRETCH, _MOST_STRETCHES = 512 << 10, 16
-"""Bytes are hashed while they are in cache, and a long body makes way for other sockets."""
+_STRETCH, _MOST_STRETCHES = 4 << 20, 4
+"""Each stretch lets go of the GIL twice. After a few, a long body makes way for other sockets."""
 
 
 class SharedFile:
