@@ -24,7 +24,9 @@ def spread(counts: Ints) -> tuple[Ints, Ints]:
 def distinct(values: Ints) -> Ints:
     """These non-negative values, ascending and each once. Sorting beats np.unique's hashing."""
     values = np.sort(values)
-    return values[np.diff(values, prepend=-1) > 0]
+    is_first = values >= 0
+    is_first[1:] = values[1:] > values[:-1]
+    return values[is_first]
 
 
 def locate(ascending: Ints, wanted: Ints) -> tuple[Ints, Bools]:

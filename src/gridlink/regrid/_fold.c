@@ -4,7 +4,7 @@
 #include "block.h"
 
 enum { ADD, MIN, MAX };
-enum { STRIDE = 16 };
+enum { STRIDE = 16, AHEAD = 1024 };
 
 typedef struct {
     int32_t source;
@@ -39,15 +39,18 @@ static void fold_counts(const Fold *fold, size_t plane, double *counts) {
     }
 }
 
-/* Adds all the pieces in one pass, which keeps more of their lines on the way from memory. */
+/* Adds all the pieces in one pass. They are cold, and too many for the hardware to follow. */
 INLINE void add(const Fold *fold, Pick pick, double *out, const double *before, int width) {
     size_t rows = fold->total.head.rows, row = 0;
     const Block *end = fold->pieces + fold->count;
     for (; row + STRIDE <= rows; row += STRIDE) {
         double sums[STRIDE];
         for (int k = 0; k < STRIDE; k++) sums[k] = before ? before[row + k] : -0.0;
-        for (const Block *piece = fold->pieces; piece < end; piece++)
-            for (int k = 0; k < STRIDE; k++) sums[k] += load(piece->values[pick.source], row + k, width);
+        for (const Block *piece = fold->pieces; piece < end; piece++) {
+            const char *values = piece->values[pick.source] + row * width;
+            for (int at = 0; at < STRIDE * width; at += LINE) __builtin_prefetch(values + AHEAD + at);
+            for (int k = 0; k < STRIDE; k++) sums[k] += load(values, k, width);
+        }
         for (int k = 0; k < STRIDE; k++) out[row + k] = sums[k] == sums[k] ? sums[k] : NAN;
     }
     for (; row < rows; row++) {
