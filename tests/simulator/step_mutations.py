@@ -218,10 +218,14 @@ def a_read_is_noted_in_any_word(monkeypatch):
     _build_in_any_attachment(monkeypatch)
 
 
-@around(NearHolder, "_put")
-def slots_are_freed_only_by_commits(real, near, entry, put, session, body):
+def _freeing_no_slot(real, *arguments):
     with patch.object(Segment, "free_slots"):
-        real(near, entry, put, session, body)
+        real(*arguments)
+
+
+def slots_are_freed_only_by_commits(monkeypatch):
+    around(NearHolder, "_put")(_freeing_no_slot)(monkeypatch)
+    around(FlowControl, "_publish")(_freeing_no_slot)(monkeypatch)
 
 
 @around(FlowControl, "_hold_until_room")
