@@ -13,6 +13,9 @@ from gridlink.spec import RunSpec, count_due
 from gridlink.util.wording import shown, suggestion
 
 MOST_CELLS = 1 << 28
+_SIZE = re.compile(r"(\d{1,9})x(\d{1,9})")
+Box = tuple[float, float, float, float]
+"""West, east, south and north, in degrees. East is the larger."""
 _GLOBE = 0.0, 360.0, -90.0, 90.0
 
 
@@ -57,7 +60,7 @@ def guest_inputs(
 
 def chosen_grid(size_or_file: str, region: str = "") -> Grid | None:
     """`360x180` over the globe or a region `WEST,EAST,SOUTH,NORTH`, or the grid in a file."""
-    size = re.fullmatch(r"(\d{1,9})x(\d{1,9})", size_or_file)
+    size = _SIZE.fullmatch(size_or_file)
     if not size:
         if region:
             raise ConfigError("--region needs the number of cells in it, as in --grid 400x300.")
@@ -65,6 +68,14 @@ def chosen_grid(size_or_file: str, region: str = "") -> Grid | None:
     columns, rows = int(size[1]), int(size[2])
     if not 0 < columns * rows <= MOST_CELLS:
         raise ConfigError(f"--grid {size_or_file} must have from 1 to {MOST_CELLS:,} cells.")
+    return regular_grid(columns, rows, box_of(region))
+
+
+def is_size(text: str) -> bool:
+    return bool(_SIZE.fullmatch(text))
+
+
+def box_of(region: str) -> Box:
     try:
         west, east, south, north = map(float, region.split(",")) if region else _GLOBE
     except ValueError:
@@ -73,7 +84,7 @@ def chosen_grid(size_or_file: str, region: str = "") -> Grid | None:
             "-30,45,30,72."
         ) from None
     east += 360 if east < west else 0
-    return regular_grid(columns, rows, (west, east, south, north))
+    return west, east, south, north
 
 
 def same_edges(lon: Floats, lat: Floats, mask: Bools | None = None) -> Grid:

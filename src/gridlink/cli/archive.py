@@ -1,5 +1,5 @@
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -19,7 +19,17 @@ def command(
             show_default="the run file's, or else the source's",
         ),
     ] = "",
-    region: options.Region = "",
+    region: Annotated[
+        str,
+        typer.Option(
+            metavar="WEST,EAST,SOUTH,NORTH",
+            help="Keep the grid's cells in this box. With a size for --grid, what that covers.",
+        ),
+    ] = "",
+    format: Annotated[
+        Literal["netcdf4", "netcdf3", "zarr"],
+        typer.Option(help="Compressed files, plain ones, or one compressed store for each input."),
+    ] = "netcdf4",
     monthly: Annotated[
         bool, typer.Option("--monthly", help="Also write calendar-month means.")
     ] = False,
@@ -41,7 +51,7 @@ def command(
     """Write a run's fields as CF NetCDF: by default, daily means of them all."""
     from gridlink import RunHandle
     from gridlink.apps.archive.archiver import archive
-    from gridlink.apps.choices import chosen_grid, guest_inputs
+    from gridlink.apps.choices import box_of, chosen_grid, guest_inputs, is_size
     from gridlink.apps.consumer import Consumer
     from gridlink.dates import DAY
 
@@ -55,5 +65,7 @@ def command(
         run = handle.spec()
         inputs = guest_inputs(run, sources or [], options.names(fields), DAY, **keys)
     name = component or name or "guest_archiver"
-    consumer = Consumer(handle, name, rank, chosen_grid(grid, region), inputs, ranks or 1)
-    archive(consumer, out or handle.path / "archive", monthly)
+    box = box_of(region) if region and not is_size(grid) else None
+    chosen = chosen_grid(grid, "" if box else region)
+    consumer = Consumer(handle, name, rank, chosen, inputs, ranks or 1)
+    archive(consumer, out or handle.path / "archive", monthly, format=format, region=box)

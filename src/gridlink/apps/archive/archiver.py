@@ -12,15 +12,17 @@ from pathlib import Path
 
 from gridlink import Frame, Grid, Link
 from gridlink.apps.archive.input_writer import InputWriter
-from gridlink.apps.archive.place import HIDDEN, Place
+from gridlink.apps.archive.place import HIDDEN, Format, Place
 from gridlink.apps.archive.ranks import Ranks
+from gridlink.apps.archive.region import within
 from gridlink.apps.archive.sourceless import Shares
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.unfinished import unfinished
+from gridlink.apps.choices import Box
 from gridlink.apps.consumer import Consumer, OnFrame, in_turn, patient_get
 from gridlink.apps.pacer import Pacer
 from gridlink.errors import ConfigError, EndOfStream, RunStopped, StepReleased, Timeout
-from gridlink.spec import Coupling, MergedCoupling
+from gridlink.spec import SCALARS, Coupling, MergedCoupling
 from gridlink.status import REWOUND
 from gridlink.util import signals
 from gridlink.util.file_errors import StrictPath
@@ -34,7 +36,13 @@ _SHORTEST_PAUSE = 0.001
 
 
 def archive(
-    consumer: Consumer, out: Path, monthly: bool = False, on_frame: OnFrame | None = None
+    consumer: Consumer,
+    out: Path,
+    monthly: bool = False,
+    on_frame: OnFrame | None = None,
+    *,
+    format: Format = "netcdf4",
+    region: Box | None = None,
 ) -> None:
     """Write every read into `out`, until the streams end or the run stops."""
     out, handle = StrictPath(out), consumer.handle
@@ -48,11 +56,13 @@ def archive(
             yield grid
 
     grids, places = consumer.grids(offered), {}
+    if region:
+        grids |= {name: within(grid, region) for name, grid in grids.items() if name != SCALARS}
     for name, coupling in consumer.couplings.items():
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
         target = Target(coupling, source() if grid in defaults else grid, source)
-        places[name] = Place(handle, target, consumer.share(grid), out, monthly)
+        places[name] = Place(handle, target, consumer.share(grid), out, monthly, format)
     ranks = Ranks(consumer, out / HIDDEN / "positions")
     with handle.as_archiver(), consumer.joined(grids, leave_on=KeyboardInterrupt) as link:
         try:

@@ -4,8 +4,10 @@ import logging
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import chain
+from pathlib import Path
 
 from gridlink import Frame, Grid, Link
+from gridlink.apps.archive.compression import Compressor
 from gridlink.apps.archive.digests import Digests
 from gridlink.apps.archive.drafts import Extents
 from gridlink.apps.archive.layout import Layout
@@ -32,6 +34,7 @@ class InputWriter:
         self._place, self._link, self._grid, self.shares = place, link, grid, shares
         self._coupling, self._drafts = place.coupling, place.drafts
         self._is_guest = link.component not in place.run.components
+        self._compressor = Compressor()
         self._versions: dict[int | None, tuple[Target, Layout]] = {}
         self._fitters: dict[tuple[Layout, range], Callable[[Frame], Frame]] = {}
         self._months: dict[range, list[Month]] = {}
@@ -76,12 +79,17 @@ class InputWriter:
                 self._go_on_from(place.file_of(t), self._found)
                 self._found = None
             if has_month:
-                place.months.publish(drafts.file(_MONTH), place.month_of(t))
-            place.steps.publish(drafts.file(_STEP), place.file_of(t))
+                place.months.publish(self._finished(t, _MONTH), place.month_of(t))
+            place.steps.publish(self._finished(t, _STEP), place.file_of(t))
             drafts.note_published(t)
         if place.monthly:
             with suppress(Timeout, RunStopped):
                 drop_copies(place.run, place.work, self._ends_at_cuts)
+
+    def _finished(self, t: int, kind: str) -> Path:
+        draft, (_, layout) = self._drafts.file(kind), self._version(t)
+        is_compressed = self._place.format == "netcdf4"
+        return self._compressor.compressed(draft, layout) if is_compressed else draft
 
     def _go_on_from(self, name: str, found: list[str]) -> None:
         """All ranks are at this file, so any later one is of a history that the run has left."""
@@ -109,7 +117,8 @@ class InputWriter:
         with alongside(place.work / "lock"):
             self._add_to_stored(t, *self._parts(t, frame), again=frame.repeated)
         file = place.out / place.file_of(t)
-        if not (self._is_guest or frame.repeated or place.stored.exist() or file.exists()):
+        is_excused = self._is_guest or frame.repeated or place.stored.exist()
+        if not (is_excused or file.name in place.steps.names()):
             log.warning("%s is not written again: another rank had made that read", file)
 
     def catch_up(self, t: int, frame: Frame) -> None:

@@ -5,6 +5,7 @@ import logging
 from functools import partial
 from os.path import basename
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from gridlink.apps.archive.months import take_back
 from gridlink.apps.archive.series import Series
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.writers import Writers
+from gridlink.apps.archive.zarr_store import ZarrStore
 from gridlink.dates import DAY, date_of, month_around
 from gridlink.errors import ConfigError, RunStopped
 from gridlink.spec import InputSpec, divides
@@ -26,11 +28,18 @@ from gridlink.util.lives import begin_life, may_have_gone_on
 
 log = logging.getLogger(__name__)
 HIDDEN = ".gridlink"
+Format = Literal["netcdf4", "netcdf3", "zarr"]
 
 
 class Place:
     def __init__(
-        self, handle: RunHandle, target: Target, cells: range, out: Path, monthly: bool
+        self,
+        handle: RunHandle,
+        target: Target,
+        cells: range,
+        out: Path,
+        monthly: bool,
+        format: Format,
     ) -> None:
         """For the rank with these `cells`, before it joins. It changes no file of the archive."""
         self.handle, self.run, self.target = handle, handle.spec(), target
@@ -42,11 +51,16 @@ class Place:
         target.refuse_mixed_components(strictly=not self.plain)
         self.layout = Layout(self.run, target, self.plain)
         name = self.coupling.name
-        self.steps = Series(name, out, out / "rewound")
-        self.months = Series(name, out / "monthly", out / "rewound" / "monthly")
+        self.format, is_zarr = format, format == "zarr"
+        self.steps, self.months = self._series(is_zarr)
         self.work = self._work_folder(content)
         self.meaning = Meaning(target, self.work, handle.grid)
         self.stored = handle.stored_drafts(self.work, self.meaning.changed)
+        others = [each.names() for each in self._series(not is_zarr)]
+        if any(others) or (is_zarr and self.stored.exist()):
+            raise ConfigError(
+                f"{out} has {name} in another format. Keep that, or choose another --out."
+            )
         entries = out / HIDDEN / f"{name}.writers"
         self._writers = Writers(entries, content, cells, self.coupling.input.every)
         self._writers.is_heir = self._in_run_folder and handle.is_copy
@@ -59,6 +73,14 @@ class Place:
                 f"{out} has files of {name} from another run, or with other fields, "
                 "times or another grid. Choose another folder with --out, or move them away."
             )
+
+    def _series(self, is_zarr: bool) -> list[Series | ZarrStore]:
+        """Of the reads, and of the months."""
+        found: list[Series | ZarrStore] = []
+        for folder, named in (("", self._file_from), ("monthly", self._month_from)):
+            where = self.coupling.name, self.out / folder, self.out / "rewound" / folder
+            found.append(ZarrStore(*where, named) if is_zarr else Series(*where))
+        return found
 
     def follow(self, link: Link, unread: int) -> None:
         """Once the rank has joined: remove all drafts, and take back what rewinds abandoned."""
@@ -141,13 +163,19 @@ class Place:
         return min(begin for begin, _ in parts), max(end for _, end in parts)
 
     def file_of(self, t: int) -> str:
-        date = date_of(self.run, self.bounds(t)[0])
+        return self._file_from(self.bounds(t)[0])
+
+    def month_of(self, t: int) -> str:
+        return self._month_from(self.bounds(t)[0])
+
+    def _file_from(self, begin: int) -> str:
+        date = date_of(self.run, begin)
         is_midnight = date.hour == date.minute == date.second == 0
         clock = "" if is_midnight and divides(DAY, self.coupling.input.every) else "T%H%M%S"
         return f"{self.coupling.name}_{date.strftime(f'%Y-%m-%d{clock}')}.nc"
 
-    def month_of(self, t: int) -> str:
-        return f"{self.coupling.name}_{date_of(self.run, self.bounds(t)[0]).strftime('%Y-%m')}.nc"
+    def _month_from(self, begin: int) -> str:
+        return f"{self.coupling.name}_{date_of(self.run, begin).strftime('%Y-%m')}.nc"
 
     def _check_months(self) -> None:
         read = self.coupling.input

@@ -41,12 +41,12 @@ class Series:
                 (self._folder / name).rename(unused(self._rewound / name))
         sync_folder(self._rewound)
         sync_folder(self._folder)
-        log.warning(
-            "The run has gone back to %s. Files moved to %s: %d",
-            names[0],
-            self._rewound,
-            len(names),
-        )
+        tell_of_going_back(names[0], self._rewound, len(names))
+
+
+def tell_of_going_back(name: str, rewound: Path, count: int) -> None:
+    stem = name.removesuffix(".nc")
+    log.warning("The run has gone back to %s. Reads moved to %s: %d", stem, rewound, count)
 
 
 def order(name: str) -> list[int]:
