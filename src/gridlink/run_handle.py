@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Mapping
 from contextlib import AbstractContextManager, nullcontext
 from math import inf
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from gridlink.client import admin
 from gridlink.client.join import as_archiver
@@ -19,6 +19,7 @@ from gridlink.client.joining.stored_grids import (
     stored_cells,
     stored_grids,
 )
+from gridlink.client.latest import latest
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -35,6 +36,9 @@ from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import Status
+
+if TYPE_CHECKING:
+    import xarray
 
 
 class RunHandle:
@@ -126,6 +130,10 @@ class RunHandle:
     def progress(self, timeout: float = 10) -> ProgressSummary:
         """How far each output has been put. It may be some seconds old, but is cheap."""
         return admin.progress(self._folder, timeout)
+
+    def latest(self, output: str, timeout: float = 60) -> "xarray.Dataset":
+        """The newest whole put of `COMPONENT.OUTPUT`, on its own grid. It holds nobody up."""
+        return latest(self._folder, output, timeout)
 
     def cuts(self, timeout: float = 10) -> list[int]:
         """The times to which the run can be rewound."""

@@ -291,6 +291,13 @@ def declare_eastward(folder: RunFolder, component: str, fields: Mapping[str, set
     _ask(folder, m.DeclareEastward(1, component, note), _REWIND + run.lost)
 
 
+def inspect_shard(
+    folder: RunFolder, view: ClusterMetadata, request: m.Inspect, timeout: float
+) -> Body | None:
+    is_placed = request.shard in view.placements
+    return _ask_shard(folder, view.placements, request, timeout) if is_placed else None
+
+
 def saved_piece(folder: RunFolder, placement: Placement, name: str) -> Body | None:
     """If it is still kept, and its holder answers soon."""
     with suppress(GridlinkError):

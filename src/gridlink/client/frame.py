@@ -6,12 +6,12 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from numpy.typing import NDArray
 
+from gridlink.client.frame_axes import FrameAxes
 from gridlink.client.frame_pool import Field as Field
 from gridlink.client.frame_pool import viewing
 from gridlink.config.spec import FieldSpec, Levels
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
-from gridlink.grids.dimensions import Tile
 
 if TYPE_CHECKING:
     import xarray
@@ -36,8 +36,8 @@ class Frame(Mapping[str, Field]):
     """Whether an earlier process of this rank may have got this read too."""
     _counted: Mapping[str, Callable[[], Floats]] = {}
     """For each field with a budget, the share of each cell that counted in it."""
-    _tile: Callable[[], Tile] | None = None
-    """Which way the rank's cells run. The link says so, as it hands the frame over."""
+    _tile: Callable[[], FrameAxes] | None = None
+    """Where the rank's cells lie. The link says so, as it hands the frame over."""
     _renamed: Mapping[str, str] = {}
     """Likewise the standard names of its vectors' components."""
     _out: Out | None = None
@@ -86,7 +86,10 @@ class Frame(Mapping[str, Field]):
             return partial(copy_of, {name: self.fraction(name, part) for name in self})
 
         rest = kept(None), self._budgets, self._specs, {p: kept(p) for p in self._parts or ()}
-        labels = {"_tile": self._tile and partial(Tile, *self._tile()), "_renamed": self._renamed}
+        labels = {
+            "_tile": self._tile and partial(FrameAxes, *self._tile()),
+            "_renamed": self._renamed,
+        }
         state = {**labels, "repeated": self.repeated}
         return Frame, (self.time, self.window, dict(self), *rest), state
 
@@ -123,8 +126,9 @@ class Frame(Mapping[str, Field]):
     def to_xarray(self) -> "xarray.Dataset":
         from gridlink.client.dataset import to_dataset
 
-        roles = self._tile().roles if self._tile else ("y", "x")
-        return to_dataset(self, self.window, self.fraction, self._specs, roles, self._renamed)
+        axes = self._tile() if self._tile else FrameAxes()
+        dataset = to_dataset(self, self.time, self.fraction, self._specs, axes, self._renamed)
+        return dataset.assign_attrs(window=list(self.window))
 
 
 Keep = Callable[[Frame], Frame]

@@ -6,7 +6,7 @@ from functools import partial
 from typing import TypeVar
 
 from gridlink.broker.epoch import Handlers, ShardEpoch
-from gridlink.broker.planning import halo_owners
+from gridlink.broker.planning import halo_owners, latest_puts
 from gridlink.broker.planning.cell_queries import CellQueryServer
 from gridlink.broker.planning.scatter_gather import Question, ScatterGather
 from gridlink.broker.planning.weights_report import kept_reads
@@ -269,8 +269,12 @@ class Registry:
         coupling = self._state.couplings.get(inspect.name)
         blob = self._state.schedules.get(plan_name(coupling)) if coupling else None
         if inspect.what == "piece":
+            if (data := latest_puts.take(self._state, inspect.name)) is not None:
+                return self.work("", partial(Body, data), done, failed)
             blob = self._state.piece_named(inspect.name)
-        if inspect.what == "registrations" and self.whole(inspect.name):
+        if inspect.what == "put":
+            peer.send(m.Okay(inspect.ticket), latest_puts.set_aside(self._state, inspect.name))
+        elif inspect.what == "registrations" and self.whole(inspect.name):
             self.compute(inspect.name, _packed, done, failed)
         elif blob:
             self._epoch.compute(

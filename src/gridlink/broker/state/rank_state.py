@@ -4,11 +4,14 @@ A *member* is a rank, a *stream* is one of its outputs, and a *feed* is what a s
 coupling.
 """
 
+from functools import cached_property
+
 import msgspec
 from msgspec import Struct
 
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.cursor import Cursor
+from gridlink.broker.state.newest_pieces import NewestPieces
 from gridlink.config.coupling import Coupling
 from gridlink.config.times.periods import Period, count_due
 from gridlink.wire import messages as m
@@ -57,7 +60,7 @@ class Retention(Struct):
         return read
 
 
-class OutputState(Struct):
+class OutputState(Struct, dict=True):
     """One output of one rank."""
 
     period: Period
@@ -67,6 +70,10 @@ class OutputState(Struct):
     feeds: dict[str, Retention] = {}
     inherited: int = 0
     """The first put that was never made before today's weights."""
+
+    @cached_property
+    def newest(self) -> NewestPieces:
+        return NewestPieces()
 
     def compare(self, time: int, digest: bytes) -> m.Outcome:
         start = len(self.digests) - count_due(self.period, time, self.next) * DIGEST

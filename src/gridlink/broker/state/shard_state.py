@@ -185,6 +185,7 @@ class ShardState(Struct):
         if time < stream.next:
             return stream.compare(time, piece.digest)
         stream.next += stream.period
+        stream.newest.add(time, piece)
         digests = stream.digests
         digests += piece.digest[:DIGEST]
         if not member.checkpointing and len(digests) > DIGESTS * DIGEST:

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from gridlink.client.frame import Frame
+from gridlink.client.frame_axes import axes_of
 from gridlink.client.level_check import REORDERED, is_reordered, other_levels, own_coordinate
 from gridlink.client.putting.gathering import gathered, is_sequence
 from gridlink.client.putting.stamps import Stamps
@@ -19,7 +20,6 @@ from gridlink.config.spec import SCALARS, FieldSpec, Levels, RunSpec
 from gridlink.config.times.periods import longest
 from gridlink.config.units import same_units
 from gridlink.errors import UsageError
-from gridlink.grids.dimensions import tile_of
 from gridlink.grids.labelled import Arranger
 from gridlink.plan.registration import Registration
 
@@ -45,7 +45,7 @@ class Labels:
         self._stamps = Stamps(run)
         self._arrangers = {name: Arranger(s.cells, s.places) for name, s in shares.items()}
         self._tiles = {
-            name: cache(partial(tile_of, share.cells, share.places))
+            name: cache(partial(axes_of, run, name, share.cells, share.places))
             for name, share in registration.grids.items()
         }
         self._grids = registration.grids

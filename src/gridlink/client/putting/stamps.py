@@ -2,6 +2,7 @@
 
 from typing import TYPE_CHECKING, Any
 
+from gridlink.client.frame_axes import FRAME_TIME
 from gridlink.client.model_time import model_time
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.calendars import date_at
@@ -36,7 +37,7 @@ class Stamps:
         dates = [c for c in ("valid_time", "time", "time_counter") if c in array.coords]
         if not (self._run.start and dates) or (date := array.coords[dates[0]]).ndim:
             return
-        if date.dtype.kind not in "MO":
+        if date.dtype.kind not in "MO" or date.attrs.get("long_name") == FRAME_TIME:
             return
         try:
             stamp = model_time(self._run, date.values[()])
