@@ -1,0 +1,129 @@
+"""All the seeds are lost with their disks, and `recover` rebuilds the records from the holders."""
+
+import shutil
+import zlib
+
+import msgspec
+import pytest
+
+import gridlink
+from gridlink.client import admin
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.messages import KeptRecords
+from tests.cluster.seeds import etcd_or_skip
+from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
+from tests.launch.test_lost_quorum import Seeded
+from tests.runs.stories import GRID, NORTH, SOUTH, pair, put, read
+from tests.runs.test_identity import contents
+
+TEXT = pair(ocean={"checkpoint_every": 10, "ranks": 2}, max_behind=8)
+
+
+def ocean(seeded, machines=(3, 4)):
+    return [
+        gridlink.join("ocean", rank=rank, grid=GRID, cells=cells, run=seeded.folder(machine))
+        for rank, (cells, machine) in enumerate(zip((SOUTH, NORTH), machines, strict=True))
+    ]
+
+
+def advance(links, *times, checkpoint=0):
+    for link, cells in zip(links, (SOUTH, NORTH), strict=True):
+        put(link, *times, cells=cells)
+    for link in links if checkpoint else ():
+        link.checkpoint(checkpoint)
+
+
+def begun(start_run, settings=""):
+    """The step at 20 is past the checkpoint, and that at 0 has been read."""
+    etcd_or_skip()
+    seeded = Seeded(start_run(settings + TEXT, up=False))
+    links, air = ocean(seeded), seeded.join("air")
+    advance(links, 0, 10, checkpoint=20)
+    advance(links, 20)
+    read(air, 0)
+    return seeded, links, air
+
+
+def recover(seeded, machine=4):
+    done = cli("recover", "--dir", seeded.folder(machine))
+    assert done.returncode == 0, done.stderr
+
+
+def stop(seeded, *links):
+    for link in links:
+        link.close()
+    admin.stop(RunFolder(seeded.folder(4)))
+    results(seeded.brokers.values())
+    for seed in range(3):
+        shutil.rmtree(seeded.folder(seed))
+
+
+def test_ranks_that_have_lived_on_go_on_with_their_puts(start_run):
+    seeded, links, air = begun(start_run)
+    seeded.kill(0, 1, 2, emptied=True)
+    seeded.start(0, 1, 2)
+    recover(seeded)
+    advance(links, 30, checkpoint=40)
+    read(air, 10, 20, 30)
+    assert [link.restart_time for link in ocean(seeded)] == [40, 40]
+
+
+def test_a_stopped_run_loses_nothing_however_often_its_seeds_are_lost(start_run):
+    seeded, links, air = begun(start_run)
+    run_id = air.run_id
+    for machine, unread in (4, 10), (0, 20):
+        stop(seeded, *links, air)
+        seeded.start(*range(5))
+        recover(seeded, machine)
+        links, air = ocean(seeded, machines=(1, 1)), seeded.join("air")
+        assert air.run_id == run_id and air.next_time("ocean") == unread
+        assert [(link.restart_time, link.next_time("out")) for link in links] == [(20, 30)] * 2
+        read(air, unread)
+
+
+@pytest.mark.parametrize("durability", ["disk", "memory"])
+def test_a_power_cut_that_also_takes_the_seeds_disks_is_as_any_other(start_run, durability):
+    seeded, links, air = begun(start_run, f'storage.durability = "{durability}"\n')
+    wait_until(lambda: all(kept(seeded, i).components["ocean"].checkpoint for i in (3, 4)))
+    seeded.kill(*range(5))
+    for seed in range(3):
+        shutil.rmtree(seeded.folder(seed))
+    for link in (*links, air):
+        link.abort()
+    (seeded.folder(3) / "data/m3/records").write_bytes(b"rot")
+    seeded.start(*range(5))
+    recover(seeded)
+    links, air = ocean(seeded), seeded.join("air")
+    assert [link.restart_time for link in links] == [20, 20]
+    with pytest.raises(gridlink.ReplayMismatch):
+        links[0].put("out", 20, {"x": SOUTH * 0.0})
+    read(air, *range(air.next_time("ocean"), 30 if durability == "disk" else 20, 10))
+
+
+def kept(seeded, index):
+    wait_until((file := seeded.folder(index) / f"data/m{index}/records").exists)
+    return msgspec.msgpack.decode(zlib.decompress(file.read_bytes()), type=KeptRecords)
+
+
+def test_nothing_is_rebuilt_without_every_holder_or_without_a_copy_of_every_shard(start_run):
+    seeded, links, air = begun(start_run)
+    stop(seeded, *links, air)
+    seeded.folder(3).rename(aside := seeded.run.path / "aside")
+    before, folder = contents(seeded.folder(4) / "data/m4"), RunFolder(seeded.folder(4))
+
+    def refusal():
+        with pytest.raises(gridlink.PeerStalled) as refused:
+            admin.recover(folder, PATIENCE)
+        return str(refused.value)
+
+    seeded.start(0, 1, 2, 4)
+    wait_until(lambda: "m3 has not come" in refusal())
+    seeded.start(3)
+    wait_until(lambda: "the saved steps of the ranks on m3" in refusal())
+    assert contents(seeded.folder(4) / "data/m4") == before
+    recovery = seeded.run.start(gridlink_command("recover", "--dir", folder.path))
+    seeded.kill(3, emptied=True)
+    aside.rename(seeded.folder(3))
+    seeded.start(3)
+    results([recovery])
+    read(seeded.join("air"), 10, 20)
