@@ -5,6 +5,7 @@
 
 enum { ADD, MIN, MAX };
 enum { STRIDE = 16, AHEAD = 1024 };
+#define LEAST_SHARE 1e-200 /* With a smaller one, products would lose digits. */
 
 typedef struct {
     int32_t source;
@@ -24,7 +25,7 @@ typedef struct {
 INLINE double share_at(const Block *piece, Pick pick, const char *mask, size_t row) {
     if (!count_at(piece, mask, row)) return 0;
     double share = pick.by < 0 ? 1 : load(piece->values[pick.by], row, piece->planes[pick.by].width);
-    return share < 1e-200 ? 0 : share; /* Negative, or so small that products would lose digits. */
+    return share < LEAST_SHARE ? 0 : share;
 }
 
 static void fold_counts(const Fold *fold, size_t plane, double *counts) {
@@ -91,15 +92,28 @@ INLINE void fold_extremes(const Fold *fold, size_t plane, double *out, int width
     }
 }
 
-static void add_weighted(const Fold *fold, Pick pick, double *out, const double *last) {
-    for (const Block *piece = fold->pieces; piece < fold->pieces + fold->count; piece++, last = out) {
-        const char *values = piece->values[pick.source];
-        const char *mask = mask_of(piece, piece->planes[pick.source].mask);
-        int width = piece->planes[pick.source].width;
-        for (size_t row = 0; row < fold->total.head.rows; row++) {
-            double share = share_at(piece, pick, mask, row);
-            out[row] = (last ? last[row] : 0) + (share ? share * load(values, row, width) : 0);
-        }
+/* As `share_at` has it, but with no branch. `valid` is NULL if all rows are. */
+INLINE void add_shares(double *restrict out, const char *values, const char *shares, const uint8_t *valid,
+                       size_t rows, int width, int share_width) {
+    for (size_t row = 0; row < rows; row++) {
+        double share = load(shares, row, share_width);
+        union { double value; int64_t bits; } term = {share * load(values, row, width)};
+        term.bits &= -(int64_t)((valid ? valid[row] != 0 : 1) & !(share < LEAST_SHARE));
+        double sum = out[row] + term.value;
+        out[row] = sum == sum ? sum : NAN;
+    }
+}
+
+INLINE void add_weighted(const Fold *fold, Pick pick, double *out, const double *last) {
+    size_t rows = fold->total.head.rows;
+    last ? memcpy(out, last, rows * sizeof(double)) : memset(out, 0, rows * sizeof(double));
+    for (const Block *piece = fold->pieces; piece < fold->pieces + fold->count; piece++) {
+        const char *values = piece->values[pick.source], *shares = piece->values[pick.by];
+        const uint8_t *valid = (uint8_t *)mask_of(piece, piece->planes[pick.source].mask);
+        int width = piece->planes[pick.source].width, share_width = piece->planes[pick.by].width;
+        if (width + share_width < 16) add_shares(out, values, shares, valid, rows, width, share_width);
+        else if (valid) add_shares(out, values, shares, valid, rows, 8, 8);
+        else add_shares(out, values, shares, NULL, rows, 8, 8);
     }
 }
 
