@@ -10,7 +10,7 @@ def test_a_machine_names_the_shards_that_its_ranks_await_only_once():
     many = [f"b{k}" for k in range(400)]
     awaited = [many] * 50 + [[], [], ["b7"]] + [many] * 50
     ranks = [
-        RankReport("air", rank, 1, wait=Wait(1, "get", "ocean", 0, 2.0, shards))
+        RankReport("air", rank, 1, idle=0.0, wait=Wait(1, "get", "ocean", 0, 2.0, shards))
         for rank, shards in enumerate(awaited)
     ]
     report.omit_repeated_shards(ranks)

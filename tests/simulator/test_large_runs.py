@@ -1,6 +1,7 @@
 """What only a run of many brokers, or with a reader of a large grid, does differently."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -100,6 +101,18 @@ def test_faults_are_survived_as_in_a_large_run_with_tiles(seed, monkeypatch):
     monkeypatch.setattr(tiles, "SOURCES", 2)
     monkeypatch.setattr(tiles, "MOST_LANES", 0)
     assert simulate(seed).referee.results
+
+
+def test_hundreds_of_shards_are_each_asked_once_and_not_in_one_turn():
+    peer, turns = Mock(), []
+    epoch = Mock(sealed=False, env=SimpleNamespace(later=lambda _, action: turns.append(action)))
+    epoch.context.endpoint = lambda *_: (peer, 1)
+    shards = [f"b{k}" for k in range(900)]
+    ScatterGather(epoch, "air.in", m.QueryCells, dict.fromkeys(shards), print, print)
+    assert peer.send.call_count < 100
+    while turns:
+        turns.pop()()
+    assert [call.args[0].shard for call in peer.send.call_args_list] == shards
 
 
 def test_a_late_answer_about_one_tile_is_not_taken_for_the_next():

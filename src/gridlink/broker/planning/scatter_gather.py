@@ -9,6 +9,9 @@ from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
 
 Question = type[m.QueryCells | m.QueryKept | m.AssignCells]
+ASKED_A_TURN = 64
+"""Each may need a new connection, and a broker whose turn is long passes for dead."""
+_NEXT_TURN = 0.001
 
 
 class ScatterGather:
@@ -32,11 +35,14 @@ class ScatterGather:
         self.review()
 
     def review(self) -> None:
-        epoch = self._epoch
+        epoch, count = self._epoch, 0
         for shard, question in self.unanswered.items():
+            if count == ASKED_A_TURN:
+                return None if epoch.sealed else epoch.env.later(_NEXT_TURN, self.review)
             endpoint = epoch.context.endpoint(shard, "near")
             if endpoint and endpoint != self._asked.get(shard):
                 self._asked[shard] = peer, number = endpoint
+                count += 1
                 origin = epoch.shard, epoch.number, self._topic
                 peer.send(self._kind(shard, number, *origin, self._tile), question)
 
