@@ -5,8 +5,8 @@
 #SBATCH --time=04:00:00
 #SBATCH --no-kill --requeue --open-mode=append
 
-again=() # only the first job changes the cells
-for word; do [ "$word" = --redecompose ] || again+=("$word"); done
+again=() # only the first job changes the cells or masks
+for word; do [[ $word =~ ^--re(decompose|mask)$ ]] || again+=("$word"); done
 
 gridlink run "$1" --dir "$2" --spares 1 "${@:3}"
 status=$?

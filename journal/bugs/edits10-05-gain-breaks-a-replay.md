@@ -17,3 +17,5 @@ may need those gains to be upgraded. No refusal was tried for `units`: a model m
 
 **Tests.** `test_an_edit_that_is_taken_does_not_break_an_exact_replay` is expected to fail. `tests/runs/test_gain_before_a_replay.py` tries
 the advice, and the equal grids.
+
+**Since fixed** by [one rule for edits](../one-rule-for-edits.md). Its test passes.

@@ -16,3 +16,5 @@
 
 **Undone.** This fix sent another kind of model back a step ([`edits8/02`](edits8-slips-of-the-last-fixes-to-edits.md)). The bug is open
 again, and its test is in `tests/known_issues/test_gains_and_upgrades.py`.
+
+**Since fixed** by [one rule for edits](../one-rule-for-edits.md). Its test passes.

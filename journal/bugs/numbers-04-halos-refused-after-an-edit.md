@@ -15,3 +15,5 @@ that its grid had changed.
 Nothing is lost: the old ranks and cells are still taken.
 
 **Tests.** `test_a_halo_that_differs_from_its_owners_cells_passes_an_edit_unless_it_changes`, and an expected failure in `tests/known_issues/test_masks.py`.
+
+**Since fixed.** Only the cells outside a rank's halo are compared.

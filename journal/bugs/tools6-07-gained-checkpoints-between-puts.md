@@ -17,3 +17,5 @@ though it works if it goes on reading ahead. It is open, with an expected failur
 **Cost.** None.
 
 **Test.** `tests/runs/test_edit_upon_edit.py`.
+
+**Since fixed** by [one rule for edits](../one-rule-for-edits.md). Its test passes.

@@ -11,11 +11,10 @@ from gridlink.client import admin
 from gridlink.client.join import as_archiver
 from gridlink.client.joining.mask_gate import note_masks
 from gridlink.client.joining.stored_grids import (
-    CarriedSteps,
     carried_spec,
-    carried_steps,
     joined_cells,
     kept_grids,
+    may_remask,
     stored_cells,
     stored_grids,
 )
@@ -181,10 +180,6 @@ class RunHandle:
         """What it was before, in a job to which an edit or `--redecompose` carried its steps."""
         return carried_spec(self._folder, component)
 
-    def carried_steps(self, component: str) -> CarriedSteps:
-        """In such a job: where its ranks had stopped, and which reads it has kept."""
-        return carried_steps(self._folder, component)
-
     def request_widening(self) -> None:
         """Asks the run's next start for a carryover, without which no mask can widen."""
         widening.request(self.path).touch()
@@ -193,9 +188,15 @@ class RunHandle:
         """After a carryover, a `join` then takes `wide`, which masks fewer cells, for `narrow`."""
         widening.note(self.path, narrow.digest, wide.digest)
 
+    def note_remasking(self, component: str, name: str, grid: Grid) -> None:
+        """Under `--remask`, adds the component's last grid of that name to the `lineage`."""
+        if may_remask(self._folder, component):
+            for digest in self.stored_grids(component).get(name, set()) - {grid.digest}:
+                widening.note(self.path, digest, grid.digest, widening.REMASKED)
+
     def lineage(self, grid: Grid) -> list[str]:
-        """Its digest, and then those that it had before its mask widened."""
-        return widening.lineage(self.path, grid.digest)
+        """Its digest, and then those that it had under earlier masks."""
+        return widening.lineage(self.path, grid.digest, widening.REMASKED)
 
     def covers(self, timeout: float = 10) -> dict[tuple[str, str], Bools]:
         """By component and grid, a coarse longitude-latitude map of where its cells lie.

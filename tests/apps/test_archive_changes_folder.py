@@ -10,7 +10,7 @@ from tests.apps.test_archive_histories import NO_LAND, NORTHERN, means, put_dail
 from tests.apps.test_archive_jobs import await_draft
 from tests.apps.test_what_an_edit_inherits import ROOMY, TWO_RANKS
 from tests.harness import gridlink_command, results
-from tests.runs.test_edits import edit
+from tests.runs.test_edits import edit, lenient
 
 
 @pytest.mark.parametrize("has_gone", [False, True])
@@ -43,7 +43,7 @@ def test_another_archivers_drafts_are_left_to_it(start_run, tmp_path):
 
 
 def test_a_rank_that_gains_sources_writes_the_days_that_it_had_left_to_another(start_run, tmp_path):
-    text = TWO_RANKS.replace("max_behind", 'fields.x.fill = "none", max_behind')
+    text = lenient(TWO_RANKS).replace("max_behind", 'fields.x.fill = "none", max_behind')
 
     def job(run, days, ranks, out):
         options = "--grid", "12x6", "--out", tmp_path / out

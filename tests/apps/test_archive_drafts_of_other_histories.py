@@ -22,7 +22,7 @@ from tests.apps.test_archive_histories import NO_LAND, means, put_daily, rewind
 from tests.apps.test_archive_jobs import await_draft, copy_of
 from tests.apps.test_what_an_edit_inherits import TWO_RANKS
 from tests.harness import cli, gridlink_command, results, wait_until
-from tests.runs.test_edits import edit
+from tests.runs.test_edits import edit, lenient
 
 
 def job(run, days, out, value=0):
@@ -72,7 +72,7 @@ def restored(start_run, tmp_path):
 
 @pytest.mark.parametrize("ranks", [1, 2, 3])
 def test_no_file_is_finished_with_another_historys_values(restored, tmp_path, ranks):
-    run = edit(restored, TWO_RANKS.replace("ranks = 2", f"ranks = {ranks}"))
+    run = edit(restored, lenient(TWO_RANKS).replace("ranks = 2", f"ranks = {ranks}"))
     assert job(run, range(2, 6), tmp_path / "a", value=100) == [0] * ranks
     assert means(tmp_path / "a") == [0, 1, 102, 103, 104, 105]
 
@@ -212,7 +212,7 @@ def test_a_folder_whose_files_are_all_finished_is_left_untouched(start_run, tmp_
     run.down()
     even_job(run.up(), range(2, 4), old)
     before = sorted(old.rglob("*"))
-    edit(run, text.replace("ranks = 2", "ranks = 3"))
+    edit(run, lenient(text).replace("ranks = 2", "ranks = 3"))
     even_job(run.up(), range(4, 6), tmp_path / "new", count=3)
     assert sorted(old.rglob("*")) == before
 

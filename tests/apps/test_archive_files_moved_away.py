@@ -17,7 +17,7 @@ from tests.apps.test_archive_histories import (
 )
 from tests.apps.test_what_an_edit_inherits import TWO_RANKS
 from tests.harness import results
-from tests.runs.test_edits import edit
+from tests.runs.test_edits import edit, lenient
 
 MEAN = 'inputs.sea = { from = "ocean.surface", reduce = "mean", lag = "1d", max_behind = 40 }'
 MEANS = DAILY.format(ranks=1, archiver=MEAN)
@@ -92,7 +92,7 @@ def test_a_day_that_is_made_again_gets_the_cells_of_a_rank_over_land(start_run, 
 
 def test_what_a_rewind_abandoned_is_not_compared_with_later_reads(start_run):
     def monthly_job(count, ranks, days, value):
-        edit(run, MEANS.replace("r]\nranks = 1", f"r]\nranks = {count}")).up()
+        edit(run, lenient(MEANS).replace("r]\nranks = 1", f"r]\nranks = {count}")).up()
         started = [start_archiver(run, "--monthly", rank=rank) for rank in ranks]
         with run.join("ocean", grid=NO_LAND) as ocean:
             put_daily(ocean, days, value)

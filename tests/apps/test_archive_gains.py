@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 import xarray
 
-from gridlink import Grid
+from gridlink import ConfigError, Grid
 from tests.apps.half_written import half_written
 from tests.apps.test_archive import dataset, start_archiver
 from tests.harness import results
+from tests.runs.test_edits import edit
 
 DAY = 86400
 TEXT = """
@@ -38,23 +39,20 @@ def put_days(link, first, last):
 def test_no_file_has_values_of_both_meanings(start_run, behind):
     run = half_written(start_run, TEXT, f"gains{behind}")
     out = run.dir / "archive"
-    run.spec = start_run(GAINED, up=False).spec
-    run.up()
-    ranks = [start_archiver(run, *OPTIONS, rank=rank) for rank in range(2)]
-    with run.join("ocean", grid=GRID) as link:
-        put_days(link, 3, 28)
-    assert "changed their meaning" in results(ranks)[behind]
+    with pytest.raises(ConfigError, match="only some ranks of archiver"):
+        edit(run, GAINED).up()
+    for text, days in (TEXT, (3, 3)), (GAINED, (3, 28)):
+        edit(run, text).up()
+        ranks = [start_archiver(run, *OPTIONS, rank=rank) for rank in range(2)]
+        with run.join("ocean", grid=GRID) as link:
+            put_days(link, *days)
+        results(ranks), run.down()
 
     days = xarray.open_mfdataset(f"{out}/sea_*.nc", data_vars="minimal").load()
-    half = np.where(np.arange(2) == behind, 1, np.nan)
     np.testing.assert_allclose(days.x, 5)
+    np.testing.assert_allclose(days.flow[:3], 8)
     np.testing.assert_allclose(days.flow[3:], 4)
-    for day in (1, 2):
-        np.testing.assert_allclose(days.flow[day, :, :, 0], [4 * half] * 2)
-        np.testing.assert_allclose(days.v[day, :, 0], half, atol=1e-3)
-        np.testing.assert_allclose(days.u_fraction[day, :, 0], np.nan_to_num(half))
-    assert "area: sum" in xarray.load_dataset(out / "sea_2030-02-02.nc").flow.cell_methods
+    assert "area: sum" in xarray.load_dataset(out / "sea_2030-02-04.nc").flow.cell_methods
     month = dataset(out / "monthly")
     np.testing.assert_allclose(month.x, 5)
-    assert month.flow[0, :, 1 - behind].isnull().all()
-    assert (month.flow.fillna(4) == 4).all()
+    assert month.flow.isnull().all() and month.v.isnull().all()

@@ -108,11 +108,11 @@ def four_days(run, last_read):
 
 
 @pytest.mark.parametrize("is_ahead", [False, True])
-def test_it_gains_sources_by_an_edit_behind_or_ahead_of_the_others(start_run, is_ahead):
+def test_it_gains_sources_by_an_edit_level_with_or_ahead_of_the_others(start_run, is_ahead):
     if is_ahead:  # Only an earlier release let it run ahead.
         run = half_written(start_run, TWO_FIELDS, "land_ahead")
     else:
-        four_days(run := start_run(TWO_FIELDS), 1)
+        four_days(run := start_run(TWO_FIELDS), 4)
     run.file.write_text(TWO_FIELDS.replace("x = {}", 'x = {}, fields.y.fill = "nearest"'))
     run.spec = load(run.file)
     run.up()

@@ -11,7 +11,7 @@ from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_histories import rewind
 from tests.harness import results
 from tests.runs.stories import globe
-from tests.runs.test_edits import edit
+from tests.runs.test_edits import edit, lenient
 
 TEXT = """
 run.start = "2030-02-01"
@@ -46,7 +46,7 @@ def job(run, days, later=0):
 
 def rewound_to_a_new_cut(start_run, days=5, a="{}"):
     job(run := start_run(TEXT.format(interval=40, a="{}"), up=False), range(days))
-    job(edit(run, TEXT.format(interval=3, a=a)), range(6))
+    job(edit(run, lenient(TEXT.format(interval=3, a=a))), range(6))
     rewind(run, "3d")
     return run
 

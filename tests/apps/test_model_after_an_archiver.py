@@ -41,9 +41,7 @@ def test_nor_after_a_second_edit():
 
     run, square = run_file('{ from = "sst" }'), run_file('{ expr = "sst * sst", units = "K2" }')
     for archivers in {"diag"}, set():
-        at = Progress(
-            {"ocean.out": 2}, set(), {"diag.sea": Reads(0, 0, 0)}, range(0), archivers, {}
-        )
+        at = Progress({"ocean.out": 2}, {"diag.sea": Reads(0, 0, 0)}, range(0), archivers, {})
         run = edited(run, square, at)
     (saved,) = for_a_model(run, "diag").components["diag"].inputs["sea"].versions
     assert list(saved.fields) == ["x.archived"]

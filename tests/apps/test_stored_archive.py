@@ -16,6 +16,7 @@ from gridlink import Grid
 from tests.apps.test_archive import dataset, start_archiver, tool
 from tests.harness import Run, results, wait_until
 from tests.runs import stored
+from tests.runs.test_edits import edit
 
 DAY = 86400
 TEXT = """
@@ -36,8 +37,6 @@ every = "1d"
 reduce = "mean"
 """
 GAINED = TEXT.replace("flow = {}", 'flow = { extensive = true }\nvectors = [["u", "v"]]')
-NAMED = GAINED.replace("ranks = 2", 'ranks = 2\ncommand = "gridlink archive"')
-"""0.3.0 did not note which component archives, and a gain waits for any other's half-made read."""
 GRID = Grid.rectilinear([0, 10, 20], [0, 10, 20], centres=([4, 14], [3, 13]), angle=[[90] * 2] * 2)
 CELLS = np.arange(4.0).reshape(2, 2)
 
@@ -77,12 +76,14 @@ def job(run, first, last, *options):
 
 
 def resumed(start_run, text, *options):
-    run = start_run(text, up=False)
+    """Its archiver's ranks are at different reads, so an edit waits for the second job."""
+    run = start_run(TEXT, up=False)
     stored.unpack("archive_0.3.0.tar.gz", run.dir)
-    return run, results(job(run, 4, 28, *options))
+    results(job(run, 4, 5, *options))
+    return run, results(job(edit(run, text), 5, 28, *options))
 
 
-@pytest.mark.parametrize("text", [TEXT, NAMED], ids=["as it was", "with new keys"])
+@pytest.mark.parametrize("text", [TEXT, GAINED], ids=["as it was", "with new keys"])
 def test_it_goes_on_as_one_dataset(start_run, text):
     run, said = resumed(start_run, text)
     assert "an earlier release began these files" in said[0]
@@ -98,12 +99,12 @@ def test_it_goes_on_as_one_dataset(start_run, text):
 
 
 def test_another_folder_has_the_models_centres_and_vectors(start_run, tmp_path):
-    run, new = start_run(NAMED, up=False), ("--out", tmp_path / "new")
+    run, new = start_run(TEXT, up=False), ("--out", tmp_path / "new")
     stored.unpack("archive_0.3.0.tar.gz", run.dir)
     for rank in job(run, 4, 4, *new):
         assert rank.wait() == 1 and "Run one more job with --out" in rank.output
     results(job(run, 4, 6))
-    results(job(run, 6, 28, *new))
+    results(job(edit(run, GAINED), 6, 28, *new))
     assert (run.dir / "archive" / "sea_2030-02-04.nc").exists()
     found = xarray.load_dataset(tmp_path / "new" / "sea_2030-02-28.nc")
     assert found.lat.values.tolist() == [3, 13]

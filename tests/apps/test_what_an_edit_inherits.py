@@ -25,6 +25,7 @@ from tests.apps.test_archive_histories import (
 )
 from tests.harness import results, wait_until
 from tests.runs.stories import GRID
+from tests.runs.test_edits import lenient
 
 LAGGED = 'checkpoint_every = "2d"\ninputs.sea = {{ from = "ocean.surface", lag = "1d"{} }}'
 
@@ -62,7 +63,7 @@ def test_a_recorded_model_repeats_no_read_on_other_cells(start_run, tmp_path, mo
     wait_until(lambda: any(rank.inputs.get("sea") == 2 * DAY for rank in run.status().ranks))
     run.down()
     model.abort()
-    edit(run, text.replace("archiver]\nranks = 1", "archiver]\nranks = 2"))
+    edit(run, lenient(text).replace("archiver]\nranks = 1", "archiver]\nranks = 2"))
     run.up()
     links = [run.join("archiver", r, grid=NORTHERN, cells=NORTHERN.index[:, r::2]) for r in (0, 1)]
     assert [link.next_time("sea") for link in links] == [2 * DAY] * 2
@@ -86,11 +87,16 @@ GRIDS = {"sea": NO_LAND, "coast": COASTAL, "land": NORTHERN}
 
 @pytest.mark.parametrize("grid", GRIDS)
 @pytest.mark.parametrize("behind", [0, 1])
-def test_drafts_of_a_release_that_kept_no_headers_outlive_an_edit(start_run, behind, grid):
+def test_drafts_of_a_release_that_kept_no_headers_are_finished_before_an_edit(
+    start_run, behind, grid
+):
     run = half_written(start_run, TWO_RANKS, f"{grid}{behind}")
     (header,) = run.dir.glob("archive/.gridlink/*/*.header")
     header.unlink()
     edit(run, TWO_RANKS.replace('["x"]', '{ x.long_name = "A label that needs more room" }'))
+    with pytest.raises(ConfigError, match="rewind, or finish the job"):
+        run.up()
+    edit(run, TWO_RANKS)
     job(run.up(), range(4, 6), GRIDS[grid])
     assert means(run.dir / "archive") == list(range(6))
 
@@ -99,7 +105,6 @@ def test_they_are_finished_though_no_file_has_their_header(start_run):
     run = half_written(start_run, TWO_RANKS, "sea0")
     for file in [*run.dir.glob("archive/.gridlink/*/*.header"), *run.dir.glob("archive/*.nc")]:
         file.unlink()
-    edit(run, TWO_RANKS.replace('["x"]', '{ x.long_name = "A label that needs more room" }'))
     job(run.up(), range(4, 6))
     assert means(run.dir / "archive")[-5:] == list(range(1, 6))
 
@@ -127,11 +132,11 @@ def test_a_stored_day_that_cannot_be_finished_is_never_passed_over(start_run):
 def test_an_archiver_that_returns_passes_over_the_drafts_it_left(start_run, grid, behind, written):
     other = '\n[components.other]\nranks = 1\ninputs.sea = { from = "ocean.surface", every = "9d" }'
     run, grid = half_written(start_run, TWO_RANKS, f"{grid}{behind}"), GRIDS[grid]
-    edit(run, TWO_RANKS.partition("[components.archiver]")[0] + other)
+    edit(run, lenient(TWO_RANKS).partition("[components.archiver]")[0] + other)
     with run.up().join("ocean", grid=grid) as ocean:
         put_daily(ocean, range(4, 6))
     run.down()
-    edit(run, TWO_RANKS + other)
+    edit(run, lenient(TWO_RANKS) + other)
     job(run.up(), range(6, 8), grid)
     assert means(run.dir / "archive") == [*written, 6, 7]
 

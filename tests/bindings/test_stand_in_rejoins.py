@@ -76,6 +76,9 @@ def test_a_further_file_is_not_put_under_the_mask_of_the_first(start_run, tmp_pa
     assert "--keep-mask" in refused.output
 
 
+WITH_CHECKPOINTS = 'command = "gridlink stand-in"\ncheckpoint_every = "3d"'
+
+
 def up_anew(run):
     run.down()
     run.start(gridlink_command("up", run.file, "--dir", run.folder.path, "--redecompose")).result()
@@ -93,6 +96,7 @@ def test_a_chain_whose_ice_spreads_reads_what_an_unbroken_run_does(ranks, start_
     text = f"""
         [components.files]
         ranks = {ranks}
+        command = "gridlink stand-in"
         checkpoint_every = "2d"
         outputs.out = {{ every = "1d", fields = ["x"] }}
         [components.model]
@@ -163,29 +167,36 @@ def test_no_mask_widens_under_reads_that_a_rank_without_sources_has_made(start_r
     assert read() == pytest.approx([2, 2])
 
 
-def test_no_mask_widens_under_reads_that_are_to_be_made_again(start_run, tmp_path):
+def test_no_mask_widens_under_reads_that_are_to_be_made_again(start_run, tmp_path, caplog):
     run = start_run(run_file(read='fill = "nearest"') + 'checkpoint_every = "2d"')
     job(run, tmp_path, (1, 1), "0").result()
     with run.join("model", grid=grid_of(4)) as link:
         first = link.get("in", 0, timeout=60)["x"].tolist()
-    up_anew(run)
-    assert "repeat its reads from t=0" in refusal(job(run, tmp_path, (1, 0), "1d"))
+    for _ in range(2):
+        run.down(), refusal(job(run.up(), tmp_path, (1, 0), "1d"))
+    assert "cannot widen yet: model has reads" in caplog.text
     job(run, tmp_path, (1, 0), "1d", "--keep-mask").result()
     with run.join("model", grid=grid_of(4)) as link:
         assert link.get("in", 0, timeout=60)["x"].tolist() == first
 
 
-def test_no_mask_widens_if_a_reader_without_sources_would_lose_a_read(start_run, tmp_path):
+def test_a_reader_without_sources_loses_no_read_as_the_mask_widens(start_run, tmp_path):
     run = start_run(run_file(read='lag = "1d"'))
     with run.join("model", grid=grid_of(4), cells=[[0, 1]]) as link:
         job(run, tmp_path, (4, 4), "0").result()
         assert not link.has_sources("in")
     up_anew(run)
-    assert "were not kept" in refusal(job(run, tmp_path, (4, 0), "1d"))
+    job(run, tmp_path, (4, 0), "1d").result()
+    assert western_counts(run, [1, 2]) == [0, 2]
+
+
+def western_counts(run, days):
+    with run.join("model", grid=grid_of(4), cells=[[0, 1]]) as link:
+        return [link.get("in", day * DAY, timeout=60)["x"].count() for day in days]
 
 
 @pytest.mark.parametrize(("read", "rewound"), [("", False), ("fill = 0.0", True)])
-def test_no_mask_widens_until_all_ranks_are_at_one_read(read, rewound, start_run, tmp_path):
+def test_no_mask_widens_until_all_ranks_are_at_one_read(read, rewound, start_run, tmp_path, caplog):
     def stand_in(*files):
         return run.start(gridlink_command("stand-in", "files", *files))
 
@@ -197,7 +208,7 @@ def test_no_mask_widens_until_all_ranks_are_at_one_read(read, rewound, start_run
             return [r.get("in", d * DAY, timeout=60)["x"].count() for r, ds in reads for d in ds]
 
     reader = ", ".join(filter(None, [read, "max_behind = 9"]))
-    text = run_file('["x"]', read=reader, grid='checkpoint_every = "3d"')
+    text = run_file('["x"]', read=reader, grid=WITH_CHECKPOINTS)
     run = start_run("ranks = 2".join(text.rsplit("ranks = 1", 1)))
     (old, new), grid = spreading_ice(tmp_path), grid_of(4)
     stand_in(old).result()
@@ -207,7 +218,8 @@ def test_no_mask_widens_until_all_ranks_are_at_one_read(read, rewound, start_run
     run.up()
     if rewound:
         run.start(gridlink_command("rewind", "--dir", run.folder.path, "--to", "3d")).result()
-    assert "only some ranks" in refusal(stand_in(old, new))
+    refusal(stand_in(old, new))
+    assert "cannot widen yet: only some ranks" in caplog.text
     stand_in(old).result()
     counts([0], [])
     up_anew(run)
@@ -335,25 +347,27 @@ def test_no_value_is_dropped_because_one_of_two_readers_was_renamed(start_run, t
     assert first_cell(run, "new") == pytest.approx({"y": 1})
 
 
-def test_no_mask_widens_under_a_lagged_read_across_a_rewind(start_run, tmp_path):
+def test_a_mask_widens_under_a_lagged_read_across_a_rewind(start_run, tmp_path):
     run = start_run(run_file(read='lag = "1d"') + 'checkpoint_every = "1d"')
     with run.join("model", grid=grid_of(4), cells=[[0, 1]]) as link:
         job(run, tmp_path, (4, 4), "0").result()
         link.checkpoint(DAY)
     up_anew(run)
     run.start(gridlink_command("rewind", "--dir", run.folder.path, "--to", "1d")).result()
-    assert "across the rewind" in refusal(job(run, tmp_path, (4, 0), "1d"))
+    job(run, tmp_path, (4, 0), "1d").result()
+    assert western_counts(run, [1, 2]) == [0, 2]
 
 
-def test_a_rewind_does_not_hide_that_a_reader_without_sources_is_behind(start_run, tmp_path):
-    text = run_file(read="max_behind = 9", grid='checkpoint_every = "3d"')
+def test_so_it_does_though_a_reader_without_sources_is_behind(start_run, tmp_path):
+    text = run_file(read="max_behind = 9", grid=WITH_CHECKPOINTS)
     run, paths = start_run(text), spreading_ice(tmp_path)
     with run.join("model", grid=grid_of(4), cells=[[0, 1]]) as link:
         run.start(gridlink_command("stand-in", "files", paths[0])).result()
         link.get("in", 0, timeout=60)
     up_anew(run)
     run.start(gridlink_command("rewind", "--dir", run.folder.path, "--to", "3d")).result()
-    assert "were not kept" in refusal(run.start(gridlink_command("stand-in", "files", *paths)))
+    run.start(gridlink_command("stand-in", "files", *paths)).result()
+    assert western_counts(run, range(1, 6)) == [0, 0, 0, 1, 1]
 
 
 def test_without_a_start_files_that_begin_later_do_not_shift_the_series(start_run, tmp_path):

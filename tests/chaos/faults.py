@@ -4,6 +4,7 @@ They come in rounds. A round destroys one broker's memory or disk at most, among
 pauses, cuts and restarts of ranks, and the next begins only when two copies are back.
 """
 
+import math
 import random
 import shutil
 import signal
@@ -345,7 +346,13 @@ class Faults:
     def down_and_redecompose(self, machine):
         """As `gridlink up --redecompose` does before it starts the brokers."""
         cluster, folder = self._cluster, self._cluster.folders[0]
-        yield from self._between_jobs(machine)
+        models = [each for each in cluster.workload.components.values() if not each.guest]
+        period = math.lcm(*(each.checkpoint_every or 1 for each in models))
+        furthest = max(each.step for each in cluster.progress().values())
+        (halt := cluster.records / f"halt-{((furthest + 12) // period + 1) * period}").mkdir()
+        ranks = sum(each.ranks for each in models)
+        cluster.wait("the ranks to draw level", lambda: len([*halt.iterdir()]) == ranks)
+        yield from self._between_jobs(machine, halt)
         with locks.turn(folder):
             carry_over(load(cluster.records / "run.toml"), folder, new_cells=True)
         cluster.layout += 1
@@ -394,9 +401,11 @@ class Faults:
         time.sleep(self._chance.uniform(0, 3))
         yield from self.power_cut(None)
 
-    def _between_jobs(self, machine):
+    def _between_jobs(self, machine, halt=None):
         cluster = self._cluster
         self._down()
+        if halt:
+            shutil.rmtree(halt)
         cluster.wait("the ranks to hear of the stop", lambda: not cluster.ranks_running())
         yield
         self._change_disk(machine)

@@ -55,6 +55,7 @@ class Rank:
                 progress.write()
                 if component.checkpoint_every and step % component.checkpoint_every == 0:
                     self._call("checkpoint", "", step, lambda c: link.checkpoint(c.step * STEP))
+                self._stand_still(step)
                 uses = component.inputs.items()
                 unread = [name for name, use in uses if use.window(step) and step >= first[name]]
                 if component.produces:
@@ -213,6 +214,13 @@ class Rank:
             self._call("get", name, step, self._get)
             if use.window(step)[-1] >= end:
                 break
+
+    def _stand_still(self, step):
+        """For as long as a folder asks for that, so that the run stops level."""
+        if (halt := self._records / f"halt-{step}").exists() and not self._component.guest:
+            (halt / f"{self._name}.{self._rank}").touch()
+            while halt.exists():
+                time.sleep(0.02)
 
     def _keep_pace(self, step):
         """No get holds a rank over land back, so it stays some way ahead of rank 0, or behind."""

@@ -9,7 +9,6 @@ import tempfile
 import time
 from pathlib import Path
 
-from gridlink.config.runfile import load
 from tests.chaos.supervised import Job, _kill, _outliving
 from tests.harness import REPOSITORY, wait_until
 from tests.runs.experiment import run_file
@@ -52,8 +51,7 @@ def strike(job, chance, kind):
         if "rewind" in kind:
             cut_short(chance.randrange(16), "rewind", "--dir", job.path / "disk0")
         if "edit" in kind:
-            if load(job.file).recovers_together:  # It is edited only at a cut.
-                cut_short(10**6, "rewind", "--dir", job.path / "disk0")
+            cut_short(10**6, "rewind", "--dir", job.path / "disk0")  # It must stand level.
             text, edit = job.file.read_text(), chance.choice(_EDITS)
             job.file.write_text(text.replace(*edit[:: -1 if edit[1] in text else 1]))
             cut_short(chance.randrange(130), "up", job.file, "--dir", job.path / "disk0")

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gridlink.config.coupling import couplings
 from gridlink.config.earlier_fields import Progress, Reads
-from gridlink.config.edits import edited
+from gridlink.config.edits import edited, refuse_at_sight
 from gridlink.config.runfile import parse
 from gridlink.config.spec import Conversion
 from gridlink.errors import ConfigError
@@ -29,8 +29,9 @@ def stored_by_0_4(put, read, factor):
 
 def after(stored, put, read, archivers=()):
     """Two steps are saved and unread."""
-    progress = Progress({"air.out": 2}, set(), {"land.in": Reads(0, 0, 0)}, range(0), archivers, {})
-    return couplings(edited(stored, parse(RUN.format(put, read)), progress).components, False)
+    progress = Progress({"air.out": 2}, {"land.in": Reads(0, 0, 0)}, range(0), archivers, {})
+    refuse_at_sight(stored, run := parse(RUN.format(put, read)))
+    return couplings(edited(stored, run, progress).components, False)
 
 
 @pytest.mark.parametrize("archivers", [set(), {"land"}])

@@ -3,7 +3,7 @@
 import netCDF4
 import pytest
 
-from gridlink import ConfigError, Grid, ReplayMismatch, StepReleased
+from gridlink import ConfigError, Grid, ReplayMismatch
 from gridlink.launch import local
 from tests.apps import test_stored_archive as archived
 from tests.harness import cli
@@ -18,7 +18,7 @@ from tests.runs import test_weights_of_0_5_0 as rounded
 from tests.runs.stories import NORTH, SOUTH, globe, model, pair, put, read
 from tests.runs.test_edits import edit
 from tests.runs.test_half_planned_by_0_4_0 import unpacked
-from tests.runs.test_redecompose import resume
+from tests.runs.test_redecompose import refused, resume
 from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
 
 
@@ -34,22 +34,19 @@ def test_a_gain_in_the_upgrade_from_0_3_0_waits_for_a_consumer_that_is_no_archiv
     promised(isinstance(outcome(run.up), ConfigError), "it is taken with a read half made")
 
 
-@open_bug("tools6/07")
-def test_a_model_that_reads_ahead_gains_checkpoints_where_its_reads_are_kept(story):
+def test_a_model_that_has_read_ahead_of_its_puts_gains_no_checkpoints(story):
     text = pair(max_behind=8) + '[components.air.outputs.out]\nevery = 10\nfields = ["x"]\n'
     run = story(text)
     with run.link("ocean") as ocean, run.link("air") as air:
         put(ocean, 0, 10, 20, 30, 40), read(air, 0, 10, 20, 30), put(air, 0)
     gain.await_release(run, "ocean 0 out 10"), run.down()
-    resume(run, text.replace("[components.air]", "[components.air]\ncheckpoint_every = 40"))
-    _, air = run.link("ocean"), run.link("air")
-    if is_gone := isinstance(got := outcome(air.get, "ocean", air.restart_time), StepReleased):
-        assert air.next_time("ocean") == 40
-        read(air, 40)
-    promised(not is_gone, got)
+    gained = text.replace("[components.air]", "[components.air]\ncheckpoint_every = 40")
+    refused(run, gained, "only some of its calls are at t=10")
+    put(resume(run, text).link("air"), 10, 20, 30), run.down()
+    _, air = resume(run, gained).link("ocean"), run.link("air")
+    read(air, air.restart_time)
 
 
-@open_bug("edits7/03")
 def test_a_model_that_puts_at_the_end_of_its_step_gains_checkpoints_there(story):
     run = story(pair({}, {"puts": True}))
     with run.link("ocean") as ocean, run.link("air") as air:
@@ -60,15 +57,16 @@ def test_a_model_that_puts_at_the_end_of_its_step_gains_checkpoints_there(story)
     promised(not isinstance(got, Exception), str(got))
 
 
-@open_bug("edits8/05")
-def test_a_new_input_has_its_initial_records_though_its_producer_is_a_put_ahead(story, tmp_path):
+def test_a_new_input_has_its_initial_records_once_its_producer_is_not_ahead(story, tmp_path):
     cuts = {"checkpoint_every": 20}
     run, file = story(pair(cuts, cuts)), str(initial_file(tmp_path, [-1, -2]))
     with run.link("ocean") as ocean, run.link("air", grid=globe(2, 2)) as air:
         put(ocean, 0, 10), air.get("ocean", 0), air.get("ocean", 10)
         ocean.checkpoint(20), air.checkpoint(20), put(ocean, 20)
     reads = {"ocean": {}, "new": {"source": "ocean", "lag": 20, "initial": file}}
-    run.down(), resume(run, model("ocean", puts=True, **cuts) + model("air", reads=reads, **cuts))
+    text = model("ocean", puts=True, **cuts) + model("air", reads=reads, **cuts)
+    run.down(), refused(run, text, "rewind, or finish the job")
+    cli("rewind", "--dir", run.dir), run.up()
     got = outcome(run.link("air", grid=globe(2, 2)).get, "new", 20)
     promised(not isinstance(got, ConfigError), str(got))
 
@@ -94,7 +92,6 @@ def test_the_old_weights_end_though_no_job_ends_at_a_checkpoint(start_run):
     promised((got := upgrade.job(run, 7))[-1] == 26, got)
 
 
-@open_bug("edits10/05")
 @pytest.mark.parametrize("key", replay.EDITS)
 def test_an_edit_that_is_taken_does_not_break_an_exact_replay(start_run, key):
     replay.job(run := start_run(replay.TEXT, up=False), 3)

@@ -1,4 +1,4 @@
-"""Open bugs of a consumer that has a rank with no cells."""
+"""A consumer that has a rank with no cells."""
 
 import numpy as np
 import pytest
@@ -7,10 +7,10 @@ from tests.bindings.forced import DAY, run_file
 from tests.bindings.netcdf_files import grid_of
 from tests.bindings.test_stand_in_rejoins import spreading_ice, up_anew
 from tests.harness import gridlink_command
-from tests.known_issues.verdict import open_bug, promised
+from tests.known_issues.verdict import promised
 
 
-@pytest.mark.parametrize("readers", [pytest.param(1, marks=open_bug("parts10/03")), 2])
+@pytest.mark.parametrize("readers", [1, 2])
 def test_a_mask_widens_however_far_behind_that_rank_is(start_run, tmp_path, readers):
     def counts(days):
         with (

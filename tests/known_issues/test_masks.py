@@ -32,7 +32,6 @@ def test_a_cell_of_own_corners_that_is_only_in_halos_is_refused(start_run):
         promised(isinstance(outcome(b.get, "in", 0), ConfigError), "its column is read as missing")
 
 
-@open_bug("numbers/04")
 def test_halos_that_differ_from_their_owners_cells_can_be_redecomposed(story):
     run = story(RUN)
     before = exchange(run, ("oooH......", "..HooooH..", "......Hooo"))

@@ -19,11 +19,12 @@ def edit(run, text):
 def test_it_restarts_at_its_first_unread_read(story, before, lag):
     run = story(pair(OCEAN, lag=lag))
     with run.link("ocean") as ocean, run.link("air") as air:
-        for t in range(0, 100, 10):
+        for t in range(0, 120, 10):
             if t and t % 40 == 0:
                 ocean.checkpoint(t)
             put(ocean, t)
             air.get("ocean", t + lag)
+        ocean.checkpoint(120)
     run.down()
     if "edit" in before:
         edit(run, pair(OCEAN, lag=lag, delivery="bundled")), run.down()
@@ -31,9 +32,8 @@ def test_it_restarts_at_its_first_unread_read(story, before, lag):
         assert cli("rewind", "--dir", run.dir, "--to", 80).returncode == 0
     edit(run, pair(OCEAN, {"checkpoint_every": 40}, lag=lag, delivery="bundled"))
     ocean, air = run.link("ocean"), run.link("air")
-    first = 80 if "rewind" in before else 100
+    first = 80 if "rewind" in before else 120
     assert air.restart_time == first + lag
-    for t in range(80, 120, 10):
+    for t in range(first, 140, 10):
         put(ocean, t)
-        if t >= first:
-            check(air.get("ocean", t + lag), t)
+        check(air.get("ocean", t + lag), t)

@@ -35,9 +35,9 @@ def test_a_cut_of_an_earlier_period_hides_no_later_one(story):
 
     run = story(MEAN.format(1, "x"))
     job(4)
-    resume(run, MEAN.format(9, "x")), job(12)
-    resume(run, MEAN.format(9, "y")), job(14)
-    resume(run, redecompose=True), job(16)
+    resume(run, MEAN.format(9, "x")), job(9)
+    resume(run, MEAN.format(9, "y")), job(18)
+    resume(run, redecompose=True), job(20)
     rewind(run, "--to", 9), run.up()
     assert job(12)[8, 9] == pytest.approx((8.5, 1))
 
@@ -72,25 +72,31 @@ def balanced_job(run, end):
     run.down()
 
 
-@pytest.mark.parametrize("joins", [False, True])
-def test_a_budget_is_refused_for_a_step_from_before_its_fraction_was_put(story, joins):
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_a_budget_is_refused_for_a_step_from_before_its_fraction_was_put(story, goes_on):
     balanced_job(run := story(rain(["rain"], "true")), 2)
     resume(run, rain(BOTH, "true"))
-    balanced_job(run, 2) if joins else run.down()
-    refused(run, OVER_SEA, "may still get air.ocean at t=2.*end at a checkpoint")
+    with run.link("ocean") as ocean:
+        for t in (2, 3) if goes_on else ():
+            ocean.put("out", t, dict.fromkeys(BOTH, np.ones(INDEX.shape)))
+        ocean.checkpoint(4 if goes_on else 2)
+    run.down(), refused(run, OVER_SEA, "may still get air.ocean at t=2.*end with that read")
+    rewind(run)
     balanced_job(resume(run, rain(BOTH, "true")), 4)
     balanced_job(resume(run, OVER_SEA), 6)
 
 
 @pytest.mark.parametrize("first", ["at once", "after another edit"])
 @pytest.mark.parametrize("fields, oldest", [(["rain"], 4), (BOTH, 2)])
-def test_only_the_cuts_that_have_such_a_step_are_dropped(story, first, fields, oldest):
+def test_a_cut_that_has_such_a_step_keeps_its_own_run_file(story, first, fields, oldest):
     balanced_job(run := story(rain(fields, "true")), 2)
     balanced_job(resume(run, rain(BOTH, "true")), 4)
     if first != "at once":
         resume(run, redecompose=True).down()
     resume(run, OVER_SEA).down()
     if oldest > 2:
-        rewind(run, "--to", 2, status=1)
+        assert "has its earlier run file again" in rewind(run, "--to", 2)
+        refused(run, OVER_SEA, "may still get air.ocean at t=2")
+        balanced_job(resume(run, rain(BOTH, "true")), 4), resume(run, OVER_SEA).down()
     rewind(run, "--to", oldest)
     balanced_job(run.up(), 6)

@@ -61,12 +61,12 @@ def test_the_cut_outlives_edits(story, read, value, parts):
     run = with_the_south_far_ahead(story, read)
     for delivery in "bundled", "direct":
         job(resume(run, text(len(parts), **read, delivery=delivery)), parts)
-    rewind(run, "--to", "20")
+        rewind(run, "--to", "20")
     assert job(resume(run), parts) == pytest.approx(value + UNDER_IT / 64)
 
 
 @pytest.mark.parametrize("first", [{}, {"delivery": "bundled"}], ids=["at once", "as the second"])
-def test_it_goes_with_an_edit_that_needs_the_other_cells(story, from_the_south, first):
+def test_an_edit_that_needs_the_other_cells_is_not_made_there(story, from_the_south, first):
     run = resume(with_the_south_far_ahead(story, LAGGED), text(**LAGGED, **first))
     air = run.link("air", grid=AIR)
     south, north = run.link("ocean", 0, cells=SOUTH), run.link("ocean", 1, cells=NORTH)
@@ -75,8 +75,9 @@ def test_it_goes_with_an_edit_that_needs_the_other_cells(story, from_the_south, 
         for link in (south, north, air) if t % 20 else ():
             link.checkpoint(t + 10)
     run.down(), resume(run, from_the_south).down()
-    assert "cannot go back to t=20" in rewind(run, "--to", "20", status=1)
-    rewind(run, "--to", "300")
+    assert "earlier run file" not in rewind(run, "--to", "300")
+    assert "earlier run file" in rewind(run, "--to", "20")
+    refused(run, from_the_south, "needs values of ocean that were not kept")
 
 
 @pytest.mark.parametrize("joins", [False, True], ids=["before a join", "after one"])

@@ -149,10 +149,13 @@ def test_a_model_that_crashes_after_its_detaching_close_can_restart(story, when,
     if when != "at once":
         run.down()
         if when == "after an edit":
+            put(ocean := run.up().link("ocean"), *range(40, 600, 10))
+            ocean.checkpoint(600), run.down()
             land = model("land", reads={"ocean": {"every": 900}})
             run.file.write_text(run.file.read_text() + land)
             run.spec = load(run.file)
-        Pending(put, run.up().link("ocean"), *range(40, 900, 10)).result()
+        ocean = run.up().link("ocean")
+        Pending(put, ocean, *range(ocean.restart_time, 900, 10)).result()
     air, every = run.link("air"), input.get("every", 10)
     assert air.restart_time == 40
     for t in range(40 + -40 % every, 70, every):

@@ -28,7 +28,6 @@ def text(put, read):
     return f"""
 [components.ocean]
 ranks = 1
-checkpoint_every = 2
 outputs.out = {{ every = 1, fields = {put} }}
 [components.air]
 ranks = 1
@@ -42,8 +41,6 @@ def job(run, puts, reads, source=GRID, target=TURNED, input="in"):
         for t in puts:
             names = ocean.spec.outputs["out"].fields
             ocean.put("out", t, {name: np.full(source.shape, float(PUT[name])) for name in names})
-            if t + 1 == ocean.spec.checkpoint_every:
-                ocean.checkpoint(t + 1)
         frames = [air.get(input, t, timeout=PATIENCE) for t in reads]
         means = [{n: round(f[n].filled(np.nan).mean(), 6) for n in f} for f in frames]
     run.down()
@@ -156,9 +153,10 @@ def test_no_read_has_two_methods_if_only_one_shard_refused_the_first(story, has_
         north.get("in", 0, timeout=PATIENCE)
     with pytest.raises(ConfigError, match="overlap"):
         south.get("in", 0, timeout=PATIENCE)
-    north.close(), run.down(), resume(run, halved("nearest"))
-    _, south, _ = links()
-    with pytest.raises(ConfigError, match="overlap") if has_read else nullcontext():
+    north.close(), run.down()
+    with pytest.raises(ConfigError, match="a new name") if has_read else nullcontext():
+        resume(run, halved("nearest"))
+        _, south, _ = links()
         assert south.get("in", 0, timeout=PATIENCE)["sst"].mean() == 1
 
 
@@ -207,8 +205,7 @@ def test_a_field_in_percent_changes_no_bit_of_a_read_that_is_made_again(story):
         return plain + "checkpoint_every = 2"
 
     job(run := story(edited('["sst"]')), [0], [0])
-    job(resume(run, edited('["sst", "u"]')), [0], [0])
-    refused(run, edited('["sst", "cover"]'), "a field in %.*gridlink rewind")
+    refused(run, edited('["sst", "cover"]'), "past its restart_time.*keep-first.*gridlink rewind")
     rewind(run)
     assert job(resume(run, edited('["sst", "cover"]')), [0], [0]) == [{"sst": 300, "cover": 1}]
 

@@ -4,9 +4,9 @@ import pytest
 
 import gridlink
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import NORTH, SOUTH, exchange, pair, put
-from tests.runs.test_redecompose import resume
-from tests.runs.test_replays_after_a_power_cut import cut_the_power, put_other_values
+from tests.runs.stories import SOUTH, exchange, pair, put, read
+from tests.runs.test_redecompose import refused, resume
+from tests.runs.test_replays_after_a_power_cut import cut_the_power
 from tests.runs.test_rewind import rewind
 
 CUTS = {"checkpoint_every": 20}
@@ -25,48 +25,26 @@ def stopped(story):
     return run
 
 
-@pytest.fixture
-def edited(stopped):
-    return resume(stopped, pair(CUTS, CUTS | {"ranks": 2}, max_behind=20))
-
-
-@pytest.mark.parametrize("again", [False, True])
-def test_the_lost_steps_are_still_compared(edited, again):
-    if again:
-        edited.link("ocean")
-        edited.down()
-        resume(edited, pair(CUTS, CUTS, max_behind=20))
-    put(ocean := edited.link("ocean"), 20)
-    with pytest.raises(gridlink.ReplayMismatch, match="before a power cut"):
-        put_other_values(ocean, 30)
-
-
 TWO_RANKS = pair(CUTS | {"ranks": 2}, CUTS, max_behind=20)
 
 
-@pytest.mark.parametrize("again", [False, True])
-def test_other_ranks_must_wait_for_the_replay(stopped, again):
-    if again:
-        resume(stopped, pair(CUTS, CUTS, max_behind=20), redecompose=True).down()
-    with pytest.raises(gridlink.ConfigError, match=r"a power cut took .* at t=40"):
-        resume(stopped, TWO_RANKS)
-    resume(stopped, pair(CUTS, CUTS, max_behind=20))
-    put(stopped.link("ocean"), 20, 30, 40)
+def test_any_edit_must_wait_for_the_replay(stopped):
+    text = pair(CUTS, CUTS, max_behind=20)
+    more_readers = pair(CUTS, CUTS | {"ranks": 2}, max_behind=20)
+    for edited in TWO_RANKS, more_readers, text + 'fields.x.expr = "2 * x"':
+        refused(stopped, edited, "a power cut may have taken puts of ocean")
+    with pytest.raises(gridlink.ConfigError, match="a power cut may have taken"):
+        resume(stopped, text, redecompose=True)
+    put(ocean := resume(stopped, text).link("ocean"), 20, 30, 40, 50)
+    ocean.checkpoint(60)
+    read(air := stopped.link("air"), 20, 30, 40, 50), air.checkpoint(60)
     stopped.down()
-    assert resume(stopped, TWO_RANKS).link("ocean", cells=SOUTH).next_time("out") == 50
+    assert resume(stopped, TWO_RANKS).link("ocean", cells=SOUTH).next_time("out") == 60
 
 
 def test_or_for_a_rewind(stopped):
     rewind(stopped, "--to", 20)
     assert resume(stopped, TWO_RANKS).link("ocean", cells=SOUTH).next_time("out") == 20
-
-
-def test_so_must_other_cells(edited):
-    with pytest.raises(gridlink.ConfigError, match="on other cells its replay"):
-        edited.link("ocean", cells=NORTH)
-    edited.down()
-    rewind(edited, "--to", 20)
-    assert edited.up().link("ocean", cells=NORTH).next_time("out") == 20
 
 
 def test_any_edit_must_if_the_digests_are_gone_too(story):
@@ -82,27 +60,10 @@ def test_any_edit_must_if_the_digests_are_gone_too(story):
     with pytest.raises(gridlink.NotSaved, match="cannot compare the replay"):
         run.down()
     more = pair(CUTS, CUTS | {"ranks": 2}, max_behind=20)
-    with pytest.raises(gridlink.ConfigError, match="could not be compared"):
+    with pytest.raises(gridlink.ConfigError, match="a power cut may have taken"):
         resume(run, more)
     rewind(run, "--to", 20)
     assert resume(run, more).link("ocean").next_time("out") == 20
-
-
-def test_but_not_after_a_rewind(edited):
-    edited.down()
-    rewind(edited, "--to", 20)
-    put_other_values(ocean := edited.up().link("ocean"), 20)
-    assert ocean.next_time("out") == 30
-
-
-@pytest.mark.parametrize("again", [False, True])
-def test_an_edit_of_fields_holds_only_past_the_lost_steps(stopped, again):
-    if again:
-        resume(stopped, pair(CUTS, CUTS, max_behind=20), redecompose=True).down()
-    run = resume(stopped, pair(CUTS, CUTS, max_behind=20) + 'fields.x.expr = "2 * x"')
-    ocean, air = run.link("ocean"), run.link("air")
-    exchange(ocean, air, 20, 30, 40), put(ocean, 50)
-    assert air.get("ocean", 50)["x"][0, 0] == 100
 
 
 def test_an_edit_of_all_an_inputs_values_waits_for_the_replay_or_a_rewind(story):
@@ -118,7 +79,7 @@ def test_an_edit_of_all_an_inputs_values_waits_for_the_replay_or_a_rewind(story)
     ocean.checkpoint(20), air.checkpoint(20)
     exchange(ocean, air, 20, 30), put(air, 20, 30)
     cut_power(run, [ocean, air]), run.up(), links(), run.down()
-    with pytest.raises(gridlink.ConfigError, match="past its restart_time"):
+    with pytest.raises(gridlink.ConfigError, match="rewind, or finish the job"):
         resume(run, text(normalize="cell"))
     rewind(run, "--to", 20)
     assert resume(run, text(normalize="cell")).link("air").restart_time == 20

@@ -64,7 +64,7 @@ def checkpointing_job(run, end):
 
 
 def assert_refused(run):
-    with pytest.raises(ConfigError, match="may have taken puts of ocean"):
+    with pytest.raises(ConfigError, match=r"may have taken puts of ocean|restart_time"):
         edit(run, DOUBLED).up()
 
 
@@ -75,8 +75,10 @@ def test_an_edit_waits_for_the_replay(refused):
     for link in checkpointing_job(edit(refused, TEXT).up(), 80):
         link.close()
     refused.down(), assert_refused(refused)
-    assert job(refused, TEXT, 90) == [80]
-    assert job(refused, DOUBLED, 100) == [80, 180]
+    for link in checkpointing_job(edit(refused, TEXT).up(), 100):
+        link.close()
+    refused.down()
+    assert job(refused, DOUBLED, 110) == [200]
 
 
 def test_a_later_power_cut_whose_loss_is_known_does_not_end_that(refused):
@@ -88,9 +90,9 @@ def test_a_later_power_cut_whose_loss_is_known_does_not_end_that(refused):
 
 def test_the_user_may_vouch_for_the_replay(refused):
     assert job(refused, TEXT, 40) == [20, 30]
-    vouched = DOUBLED.replace("[components.ocean]", '[components.ocean]\nreplay = "keep-first"')
+    vouched = DOUBLED.replace("ranks = 1", 'ranks = 1\nreplay = "keep-first"')
     assert job(refused, vouched, 50) == [20, 30, 80]
-    assert job(refused, TEXT, 60) == [20, 30, 80, 50]
+    assert job(refused, DOUBLED, 60) == [20, 30, 80, 100]
 
 
 @pytest.mark.parametrize("first", [False, True], ids=["synced first", "synced last"])

@@ -24,7 +24,7 @@ def frames(link, first, end, timing):
 @pytest.mark.parametrize("air", [{}, CUTS], ids=["plain", "with checkpoints"])
 def test_a_method_reaches_a_producer_rank_that_was_ahead(story, timing, air):
     def text(method):
-        return pair({"ranks": 2, **CUTS}, air, method=method, max_behind=20, **timing)
+        return pair({"ranks": 2}, air, method=method, max_behind=20, **timing)
 
     def job(run, *ends):
         reader = run.link("air", grid=FINE, cells=FINE.index[:4])
@@ -38,7 +38,7 @@ def test_a_method_reaches_a_producer_rank_that_was_ahead(story, timing, air):
         frames(job(story(text(method)), 130, 130), first, 130, timing)
         for method in ("conservative", "bilinear")
     )
-    job(run := story(text("conservative")), 40, 80).get("ocean", first)
+    job(run := story(text("conservative")), 40, 80).coverage("ocean")
     await_release(run, "ocean 1 out 70"), run.down()
     got = frames(job(resume(run, text("bilinear")), 130, 130), first, 130, timing)
     before = 8 if "lag" in timing else 3
@@ -46,11 +46,11 @@ def test_a_method_reaches_a_producer_rank_that_was_ahead(story, timing, air):
     np.testing.assert_array_equal(got, old[:before] + new[before:])
 
 
-def over_land(story, timing, air, shares, max_behind=20):
+def over_land(story, timing, air, shares):
     """The last rank has no sources, and has made no read."""
 
     def text(**fill):
-        return pair(CUTS, {"ranks": len(shares), **air}, max_behind=max_behind, **timing, **fill)
+        return pair({}, {"ranks": len(shares), **air}, max_behind=20, **timing, **fill)
 
     def links():
         readers = [run.link("air", rank, cells=cells) for rank, cells in enumerate(shares)]
@@ -70,23 +70,19 @@ def over_land(story, timing, air, shares, max_behind=20):
 @TIMINGS
 @pytest.mark.parametrize(
     "air, shares",
-    [({}, [SOUTH, NORTH]), ({}, [NORTH]), (CUTS, [NORTH])],
+    [({}, [SOUTH, NORTH]), ({}, [NORTH]), ({"checkpoint_every": 80}, [NORTH])],
     ids=["beside another", "alone", "with checkpoints"],
 )
-def test_a_fill_reaches_a_consumer_rank_that_was_behind(story, timing, air, shares):
+def test_a_fill_waits_for_a_consumer_rank_that_was_behind(story, timing, air, shares):
     run, text, links = over_land(story, timing, air, shares)
-    resume(run, text(fill="nearest"))
+    with pytest.raises(ConfigError, match="gives sources to rank"):
+        resume(run, text(fill="nearest"))
+    resume(run, text())
+    got = frames(reader := links()[1][-1], timing.get("lag", 30), 80, timing)
+    reader.checkpoint(80) if air else reader.close()
+    run.down(), resume(run, text(fill="nearest"))
     ocean, readers = links()
     put(ocean, *range(ocean.next_time("out"), 130, 10))
-    got = frames(readers[-1], timing.get("lag", 30), 130, timing)
+    got += frames(readers[-1], readers[-1].next_time("ocean"), 130, timing)
     before, after = (8, 3) if "lag" in timing else (3, 1)
     assert [(each >= 0).mean() for each in got] == [0] * before + [1] * after
-
-
-def test_the_fill_waits_for_one_that_is_more_than_max_behind_behind(story):
-    run, text, links = over_land(story, {}, {}, [SOUTH, NORTH], max_behind=4)
-    with pytest.raises(ConfigError, match="too far behind"):
-        resume(run, text(fill="nearest"))
-    resume(run, text()), frames(links()[1][1], 0, 50, {}), run.down()
-    resume(run, text(fill="nearest"))
-    assert (np.array(frames(links()[1][1], 50, 80, {})) == -1).all()

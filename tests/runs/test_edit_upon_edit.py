@@ -2,47 +2,51 @@
 
 import pytest
 
-from gridlink import ConfigError
 from tests.runs import test_gain_needs_other_producer_ranks as gain
-from tests.runs.stories import NORTH, SOUTH, pair, put, read
-from tests.runs.test_redecompose import resume
+from tests.runs.stories import NORTH, SOUTH, model, pair, put, read
+from tests.runs.test_redecompose import refused, resume
+from tests.runs.test_redecompose_readers import halves, put_halves
 
-CUTS = {"checkpoint_every": 40}
 
-
-@pytest.mark.parametrize("air", [{}, CUTS], ids=["plain", "checkpoints"])
+@pytest.mark.parametrize("air", [{}, {"checkpoint_every": 10}], ids=["plain", "checkpoints"])
 @pytest.mark.parametrize("absent", ["air", "south"])
 def test_unread_steps_outlive_a_job_that_a_rank_did_not_join(story, air, absent):
     def oceans():
         return [run.link("ocean", rank, cells=cells) for rank, cells in enumerate([SOUTH, NORTH])]
 
     def text(**settings):
-        return pair(CUTS | {"ranks": 2}, air, max_behind=20, **settings)
+        return pair({"ranks": 2}, air, max_behind=20, **settings)
 
     run = story(text())
     south, north = oceans()
     put(south, 0, 10, cells=SOUTH), put(north, 0, 10, 20, cells=NORTH)
     with run.link("air", cells=SOUTH) as link:
         read(link, 0, cells=SOUTH)
+        if air:
+            link.checkpoint(10)
     gain.await_release(run, "ocean 1 out 20")
     run.down(), resume(run, text(delivery="direct"))
-    run.link("ocean", 1, cells=NORTH)
-    run.link("ocean" if absent == "air" else "air", cells=SOUTH)
+    north = run.link("ocean", 1, cells=NORTH)
+    other = run.link("ocean" if absent == "air" else "air", cells=SOUTH)
+    assert north.next_time("out") == 30
+    if absent == "air":
+        put(other, 20, cells=SOUTH)
     run.down(), resume(run, text(delivery="bundled")), oceans()
     read(run.link("air", cells=SOUTH), 10, cells=SOUTH)
 
 
-@pytest.mark.parametrize("taken", [False, True])
-def test_a_gain_is_refused_if_it_needs_cells_that_the_last_edit_filled_in(start_run, taken):
-    gain.job(run := start_run(gain.TEXT), 3, (1, 3))
-    gain.await_release(run.up(), "land 1 out 1"), run.down()
-    one_rank = "ranks = 2", "ranks = 1", 1
-    resume(run, gain.TEXT.replace(*one_rank))
-    if taken:
-        run.join("land", grid=gain.LAND).close()
-    run.down()
-    with pytest.raises(ConfigError, match=r"sea\.in"):
-        resume(run, gain.GAINED.replace(*one_rank))
+@pytest.mark.parametrize("joins", ["ocean", "ice"])
+def test_an_edit_is_refused_if_it_needs_cells_that_the_last_one_filled_in(story, joins):
+    def text(ranks, **settings):
+        return pair({"ranks": ranks}, **settings) + model("ice", puts=True)
+
+    run = story(text(2))
+    air, oceans = run.link("air", cells=SOUTH), halves(run, "ocean")
+    put_halves(oceans, 0, 10), read(air, 0, cells=SOUTH), air.close()
+    gain.await_release(run, "ocean 1 out 10"), run.down()
+    link = resume(run, text(1)).link(joins)
+    put(link, link.next_time("out")), run.down()
+    refused(run, text(1, budget=True), "air.ocean at t=10, and this edit needs values of ocean")
 
 
 def test_a_model_that_stopped_between_two_puts_gains_checkpoints_there(story):

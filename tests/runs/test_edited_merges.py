@@ -83,10 +83,10 @@ def test_its_units_hold_from_the_first_frame(story):
         assert frame["t"].data + 273.15 == merged(t)
 
 
-def test_other_parts_are_refused(story):
+def test_other_parts_are_refused_while_a_mean_is_open(story):
     run = story(source(), up=False)
     job(run, 0, 40)
-    with pytest.raises(gridlink.ConfigError, match="below has other parts to merge"):
+    with pytest.raises(gridlink.ConfigError, match="no read of the edited input could take"):
         edit(run, source().replace("merge.land", "merge.soil")).up()
 
 

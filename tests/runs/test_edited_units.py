@@ -41,7 +41,9 @@ def test_so_is_the_number_that_fills_them(story):
     sea = globe(6, 4, INDEX > 0)
     run = story(source("{ x = { fill = 273.15 } }", output=OUTPUT))
     with run.link("ocean", grid=sea) as ocean, run.link("air"):
-        ocean.put("out", 0, dict.fromkeys("xyz", values(300)))
+        for t in range(0, 40, 10):
+            ocean.put("out", t, dict.fromkeys("xyz", values(300)))
+        ocean.checkpoint(40)
     run.down()
     edit(run, source('{ x = { units = "degC" } }', output=OUTPUT)).up()
     run.link("ocean", grid=sea)
@@ -92,23 +94,23 @@ def test_an_edit_that_was_taken_is_no_cause_to_refuse_the_next(story):
 
     run = story(unlagged('{ p = "x" }', 1))
     with run.link("ocean") as ocean, run.link("air") as air:
-        steps(ocean, 0, 10)
-        air.get("ocean", 0), air.get("ocean", 10)
+        for t in range(0, 40, 10):
+            steps(ocean, t), air.get("ocean", t)
+        ocean.checkpoint(40)
     run.down()
     for ranks in (1, 2, 1):  # No rank joins in these jobs.
         edit(run, unlagged('{ p = "y" }', ranks)).up().down()
-    steps(run.up().link("ocean"), 20)
-    assert run.link("air").get("ocean", 20)["p"].data == pytest.approx(values(21))
+    steps(run.up().link("ocean"), 40)
+    assert run.link("air").get("ocean", 40)["p"].data == pytest.approx(values(41))
 
 
-def test_an_old_source_may_leave_its_output_once_no_cut_needs_it(story):
+def test_an_old_source_may_leave_its_output_once_no_frame_needs_it(story):
     def renamed(output):
         return source('{ p = "z" }', output=output).replace("checkpoints = 4", "checkpoints = 2")
 
     run, without = after(story, '{ p = "y" }', '{ p = "z" }'), '{ z = { units = "cm" } }'
-    job(edit(run, renamed(OUTPUT)), 40, 80)
-    with pytest.raises(gridlink.ConfigError, match="once no kept cut is that old"):
+    with pytest.raises(gridlink.ConfigError, match="once a later frame has been read"):
         edit(run, renamed(without)).up()
-    job(edit(run, renamed(OUTPUT)), 80, 120)
-    for (_, t), frame in job(edit(run, renamed(without)), 120, 160).items():
+    job(edit(run, renamed(OUTPUT)), 40, 80)
+    for (_, t), frame in job(edit(run, renamed(without)), 80, 120).items():
         assert frame["p"].data == pytest.approx(values(t - 18))

@@ -78,6 +78,11 @@ def edit(run, new):
     return run
 
 
+def lenient(text):
+    """Its ocean may then be edited between checkpoints."""
+    return text.replace("[components.ocean]\n", '[components.ocean]\nreplay = "keep-first"\n')
+
+
 def steps(ocean, *times):
     for t in times:
         if t % 40 == 0:
@@ -128,7 +133,7 @@ def test_lagged_frames_have_the_fields_and_the_method_that_they_had_before(story
         assert (frame[other] - frame["x"]).mean() == pytest.approx(ord(other) - ord("x"), abs=0.1)
 
 
-def test_an_edit_begins_after_the_steps_that_any_rank_had_put(story):
+def test_an_edit_waits_until_the_ranks_are_level_and_begins_after_their_steps(story):
     def two_ranks(fields):
         return text(fields=fields).replace("ranks = 1", "ranks = 2", 1)
 
@@ -145,12 +150,19 @@ def test_an_edit_begins_after_the_steps_that_any_rank_had_put(story):
     south, north = ranks()
     put(*south, 0, 10, 20), put(*north, 0)
     run.down()
-    edit(run, two_ranks('["x", "y"]')).up()
+    with pytest.raises(
+        gridlink.ConfigError, match=r"some ranks of ocean.*rewind, or finish the job"
+    ):
+        edit(run, two_ranks('["x", "y"]')).up()
+    edit(run, two_ranks('["x"]')).up()
+    for link, cells in ranks():
+        put(link, cells, 0, 10, 20, 30), link.checkpoint(40)
+    run.down(), edit(run, two_ranks('["x", "y"]')).up()
     for rank in ranks():
-        put(*rank, 0, 10, 20, 30)
+        put(*rank, 40)
     air = run.link("air")
-    frames = [air.get("ocean", t) for t in (20, 30, 40, 50)]
-    assert [sorted(frame) for frame in frames] == [["x"]] * 3 + [["x", "y"]]
+    frames = [air.get("ocean", t) for t in (20, 30, 40, 50, 60)]
+    assert [sorted(frame) for frame in frames] == [["x"]] * 4 + [["x", "y"]]
     for frame in frames:
         check(frame, frame.time - 20)
 
@@ -172,9 +184,9 @@ def test_after_a_rewind_past_an_edit_no_frame_has_a_field_that_was_not_put(story
 @pytest.mark.parametrize(
     ("change", "words"),
     [
-        ({"output": '["x", "y", "z"]'}, "outputs.out.fields has changed.*gridlink rewind"),
-        ({"every": 20}, "outputs.out.every was 10 and is now 20, which would give saved"),
-        ({"rest": ", every = 20"}, "inputs.ocean.every was 10"),
+        ({"output": '["x", "y", "z"]'}, "past its restart_time.*gridlink rewind"),
+        ({"every": 20}, "past its restart_time.*gridlink rewind"),
+        ({"rest": ", every = 20"}, "past its restart_time.*gridlink rewind"),
         ({"output": '{ x = { units = "K" }, y = {} }'}, "outputs.out.fields.x.units was"),
     ],
 )

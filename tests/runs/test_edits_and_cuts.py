@@ -3,7 +3,6 @@
 import pytest
 
 import gridlink
-from gridlink.client import admin
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rewinding import choose_cut
 from gridlink.config.runfile import parse
@@ -29,7 +28,7 @@ def test_a_model_that_gains_checkpoints_and_rewinds_at_once_goes_on_where_it_was
     read(run.link("air"), 30, 40)
 
 
-def test_an_inexact_model_is_told_of_steps_that_an_edit_could_not_carry_over(story):
+def test_an_edit_does_not_rewind_even_an_inexact_model(story):
     run = story(pair(INEXACT | {"ranks": 2}, CUTS))
     oceans, air = halves(run, "ocean"), run.link("air")
     put_halves(oceans, 0, 10, 20, 30)
@@ -38,11 +37,7 @@ def test_an_inexact_model_is_told_of_steps_that_an_edit_could_not_carry_over(sto
         link.checkpoint(40)
     put(oceans[1], 40, cells=NORTH)
     run.down()
-    resume(run, pair(INEXACT, CUTS))
-    assert admin.browse(run.folder, 60).run.rewinds == ()
-    with pytest.raises(gridlink.ReplayMismatch):
-        run.link("ocean")
-    run.down()
+    refused(run, pair(INEXACT, CUTS), "rewind, or finish the job")
     assert "Rewound to t=40" in rewind(run)
     exchange(run.up().link("ocean"), run.link("air"), 40)
 
@@ -86,7 +81,7 @@ def job_past_two_cuts(story, end, **input):
 
 def test_checkpoint_every_is_not_dropped_past_a_checkpoint(story):
     run = job_past_two_cuts(story, 100)
-    refused(run, pair(), "checkpoint_every is gone, but ocean has steps past its checkpoint")
+    refused(run, pair(), "ocean has steps .* past its restart_time")
     rewind(run)
     resume(run, pair()).link("ocean")
     run.down()
@@ -95,12 +90,14 @@ def test_checkpoint_every_is_not_dropped_past_a_checkpoint(story):
     assert "Rewound to t=40" in rewind(run, "--to", 40)
 
 
-def test_a_cut_whose_lagged_steps_a_new_restart_would_need_is_dropped_at_once(story):
-    run = job_past_two_cuts(story, 110, lag=20)
-    resume(run, pair(CUTS, CUTS, lag=20)).down()
-    assert "cannot go back" in rewind(run, status=1)
-    run.up().link("ocean")
-    check(run.link("air").get("ocean", 110), 90)
+def test_a_consumer_that_gains_checkpoints_goes_on_from_a_read_that_its_cut_kept(story):
+    run = job_past_two_cuts(story, 120, lag=20)
+    resume(run, pair(CUTS, CUTS, lag=20)).link("ocean")
+    check(run.link("air").get("ocean", 120), 100)
+    run.down(), rewind(run, "--to", 80), put(run.up().link("ocean"), 80)
+    air = run.link("air")
+    assert air.restart_time == 100
+    check(air.get("ocean", 100), 80)
 
 
 def test_a_model_that_takes_over_from_a_stand_in_is_a_model(story):
@@ -110,7 +107,7 @@ def test_a_model_that_takes_over_from_a_stand_in_is_a_model(story):
     put(run.link("ocean"), 0, 10)
     run.down()
     more = pair(CUTS).replace("fields.x =", "fields.y = {}\nfields.x =")
-    refused(run, more, "has steps past its restart_time")
+    refused(run, more, "ocean has steps .* past its restart_time")
 
 
 def test_the_first_of_a_chain_of_models_keeps_the_cut_of_the_last(story):

@@ -5,12 +5,10 @@ import pytest
 
 import gridlink
 from gridlink.client import admin
-from gridlink.config.edits import refuse_at_sight
-from gridlink.config.runfile import parse
 from gridlink.launch.edits.stored_run import StoredRun
 from tests.harness import PATIENCE, cli, wait_until
 from tests.runs.mishaps import cut_power, forget_marks, stored
-from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, model, pair, put, read, values
+from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, pair, put, read, values
 from tests.runs.test_redecompose import refused, resume
 from tests.runs.test_redecompose_readers import halves, put_halves
 from tests.runs.test_rewind import rewind
@@ -60,46 +58,16 @@ def means(every, **more):
     return pair(CUTS, reduce="mean", every=every, **more)
 
 
-def test_a_rewind_goes_to_the_copy_of_a_total_from_which_a_rank_was_left_out(story):
+def test_a_rewind_levels_a_total_that_only_one_rank_had_ended(story):
     run = story(means(80))
     oceans, air = halves(run, "ocean"), run.link("air")
     advance(oceans, (80, 90))
     folded(run, "ocean", 1, 80)
-    resume(run, means(80).replace("ranks = 2", "ranks = 1")).down()
+    refused(run, means(80).replace("ranks = 2", "ranks = 1"), "rewind, or finish the job")
     rewind(run, "--to", 80)
     put(run.up().link("ocean"), 80)
     air = run.link("air")
     check(air.get("ocean", 80), 45)
-
-
-def test_a_cut_within_a_total_that_still_lacks_a_rank_is_not_kept(story):
-    run = story(means(50))
-    oceans, air = halves(run, "ocean"), run.link("air")
-    advance(oceans, (70, 110))
-    check(air.get("ocean", 50), 30)
-    folded(run, "ocean", 1, 100)
-    ocean = resume(run, means(50).replace("ranks = 2", "ranks = 1")).link("ocean")
-    put(ocean, *range(0, 80, 10)), ocean.checkpoint(80), put(ocean, 80, 90, 100)
-    check(run.link("air").get("ocean", 100), 80)
-    run.down()
-    assert "cannot go back to t=80" in rewind(run, "--to", 80, status=1)
-
-
-@pytest.mark.parametrize("edits", [1, 2])
-@pytest.mark.parametrize("every", [10, 50])
-def test_a_step_that_only_one_rank_had_put_still_stands(story, every, edits):
-    run = story(means(every, max_behind=20))
-    oceans, _ = halves(run, "ocean"), run.link("air")
-    advance(oceans, (80, 120))
-    run.down()
-    for delivery in ("bundled", "direct")[:edits]:
-        resume(run, means(every, max_behind=20, delivery=delivery)).down()
-    (south, north), air = halves(run.up(), "ocean"), run.link("air")
-    with pytest.raises(gridlink.ReplayMismatch):
-        put(north, 80, cells=SOUTH)
-    advance((south, run.link("ocean", 1, cells=NORTH)), (160, 160), start=80)
-    for t in range(air.next_time("ocean"), 160, every):
-        check(air.get("ocean", t), t - (every - 10) / 2)
 
 
 def stored_feeds(run, producer):
@@ -147,7 +115,7 @@ def test_an_edit_at_a_cut_has_the_cells_that_nobody_needed(story, first):
     run = coastal_job(story, 40)
     if first != "at once":
         resume(run, rivers(delivery="bundled")).down()
-        refused(run, rivers(strays="nearest"), "needs values of ocean that were not kept")
+        put_halves(halves(run.up(), "ocean"), 40), run.down()
         rewind(run)
     halves(resume(run, rivers(strays="nearest")), "ocean")
     air = run.link("air", grid=COAST)
@@ -155,15 +123,9 @@ def test_an_edit_at_a_cut_has_the_cells_that_nobody_needed(story, first):
 
 
 @pytest.mark.parametrize("edit", [{"strays": "nearest"}, {"budget": True}])
-@pytest.mark.parametrize("joins", [False, True])
-def test_an_edit_that_needs_released_cells_is_refused_even_after_another(story, edit, joins):
+def test_an_edit_that_needs_released_cells_waits_for_a_cut(story, edit):
     run = coastal_job(story, 60)
-    refused(run, rivers(**edit), "may still get air.ocean at t=40.*gridlink rewind")
-    resume(run, rivers(delivery="bundled"))
-    if joins:
-        halves(run, "ocean")
-    run.down()
-    refused(run, rivers(**edit), "needs values of ocean that were not kept")
+    refused(run, rivers(**edit), "past its restart_time.*gridlink rewind")
     rewind(run)
     resume(run, rivers(**edit))
 
@@ -181,23 +143,20 @@ def uneven_readers(story, south_end, north_end, **input):
 
 def test_the_read_that_the_slowest_rank_was_working_on_is_kept_or_the_edit_refused(story):
     run = uneven_readers(story, 10, 20)
-    refused(run, pair(TWO, max_behind=20), "air have yet to get .* at t=0, or to finish with it")
-    halves(resume(run, pair(TWO, TWO, max_behind=20, delivery="bundled")), "ocean")
+    refused(run, pair(TWO, max_behind=20), "only some ranks of air")
+    halves(resume(run, pair(TWO, TWO, max_behind=20)), "ocean")
     read(halves(run, "air")[0], 0, 10, cells=SOUTH)
 
 
-@pytest.mark.parametrize("first", ["at once", "after another edit"])
-def test_a_consumer_gains_no_checkpoints_while_its_ranks_are_at_different_reads(story, first):
+def test_a_consumer_gains_no_checkpoints_while_its_ranks_are_at_different_reads(story):
     run = uneven_readers(story, 20, 50)
-    if first != "at once":
-        resume(run, pair(TWO, TWO, max_behind=20, delivery="bundled")).down()
-    refused(run, pair(TWO, TWO | {"checkpoint_every": 20}, max_behind=20), "First run it as it was")
+    refused(run, pair(TWO, TWO | {"checkpoint_every": 20}, max_behind=20), "finish the job")
 
 
 def test_values_do_not_change_within_a_read_that_only_some_ranks_have_made(story):
     run = uneven_readers(story, 20, 50)
     edited = pair(TWO, TWO, max_behind=20, normalize="cell")
-    refused(run, edited, "changes the values of air.ocean, and only some ranks")
+    refused(run, edited, "only some ranks of air")
     halves(resume(run, pair(TWO, TWO, max_behind=20)), "ocean")
     with run.link("air", 0, cells=SOUTH) as south:
         read(south, *range(south.next_time("ocean"), 50, 10), cells=SOUTH)
@@ -205,14 +164,13 @@ def test_values_do_not_change_within_a_read_that_only_some_ranks_have_made(story
     resume(run, edited)
 
 
-def test_a_second_edit_changes_no_read_past_the_restart_time(story):
+def test_an_edit_changes_no_read_past_the_restart_time(story):
     checkpoints = {"checkpoint_every": 40}
     run = story(pair(checkpoints, checkpoints))
     put(run.link("ocean"), 0, 10)
     with run.link("air") as air:
         read(air, 0, 10)
     run.down()
-    resume(run, pair(checkpoints, checkpoints, delivery="bundled")).down()
     refused(run, pair(checkpoints, checkpoints, normalize="cell"), "past its restart_time")
 
 
@@ -286,14 +244,6 @@ def test_a_field_that_could_not_be_planned_goes_when_it_is_taken_out(story):
     frame = run.link("air").get("ocean", 50)
     assert list(frame) == ["sea"]
     np.testing.assert_allclose(frame["sea"].filled(0), 1)
-
-
-def test_a_merge_does_not_become_a_plain_input():
-    models = model("ocean", puts=True) + model("ice", puts=True)
-    merged = '[components.air]\nranks = 1\ninputs.s.merge = { a = "ocean.out", b = "ice.out" }'
-    plain = '[components.air]\nranks = 1\ninputs.s = "ocean.out"'
-    with pytest.raises(gridlink.ConfigError, match=r"inputs\.s is no longer a merge"):
-        refuse_at_sight(parse(models + merged), parse(models + plain))
 
 
 def test_check_refuses_what_the_next_job_would(story):

@@ -70,46 +70,16 @@ def go_on(run, places, end=60):
         pytest.param(wiring(), wiring() + SCALARS, id="scalars"),
         pytest.param(wiring(2), wiring(2) + OTHER_GRID, id="one more grid"),
         pytest.param(wiring(2) + OTHER_GRID, wiring(2), id="one grid less"),
+        pytest.param(wiring(2), wiring(2) + OUTPUT, id="a first output"),
+        pytest.param(wiring() + OUTPUT, wiring(), id="no output"),
+        pytest.param(wiring(), wiring(air={"checkpoint_every": 100}) + OUTPUT, id="checkpoints"),
     ],
 )
-def test_each_rank_goes_on_from_its_own_read(story, before, after):
-    go_on(resume(closed_apart(story, before), after), [10, 40])
-
-
-def test_other_cells_are_still_told_from_such_an_edit(story):
-    run = resume(closed_apart(story, wiring()), wiring() + SCALARS)
-    oceans(run)
-    assert [link.next_time("ocean") for link in readers(run, (NORTH, SOUTH))] == [10, 10]
-
-
-@pytest.mark.parametrize("ranks", [1, 2])
-@pytest.mark.parametrize("first", ["at once", "after another edit"])
-def test_a_first_output_waits_until_the_ranks_are_at_one_read(story, ranks, first):
-    run = closed_apart(story, text := wiring(ranks))
-    if first != "at once":
-        resume(run, text := wiring(ranks, delivery="bundled")).down()
-    refused(run, text + OUTPUT, "stopped at different reads.*First run it as it was")
-    go_on(resume(run, text), [10, 40], end=40)
+def test_it_waits_until_they_are_at_one_read(story, before, after):
+    refused(run := closed_apart(story, before), after, "only some ranks of air .* finish the job")
+    go_on(resume(run, before), [10, 40], end=40)
     run.down()
-    go_on(resume(run, text + OUTPUT), [40, 40])
-
-
-def test_so_does_any_edit_if_they_are_at_different_puts_that_nobody_reads(story):
-    run = closed_apart(story, wiring() + OUTPUT)
-    refused(run, wiring(budget=True) + OUTPUT, 'put of "out" at t=10, and others before t=40')
-    refused(run, wiring() + OUTPUT.replace(".out]", ".new]"), "stopped at different reads")
-    go_on(resume(run, wiring() + OUTPUT), [10, 40], end=40)
-    run.down()
-    go_on(resume(run, wiring(budget=True) + OUTPUT), [40, 40])
-
-
-def test_but_not_one_that_removes_that_output(story):
-    go_on(resume(closed_apart(story, wiring() + OUTPUT), wiring()), [10, 40])
-
-
-def test_with_gained_checkpoints_all_go_back_to_the_restart_time(story):
-    run = closed_apart(story, wiring())
-    go_on(resume(run, wiring(air={"checkpoint_every": 100}) + OUTPUT), [10, 10])
+    go_on(resume(run, after), [40, 40])
 
 
 @pytest.mark.parametrize("land_end", [0, 40])

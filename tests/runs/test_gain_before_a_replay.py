@@ -1,11 +1,9 @@
 """A field gains a meaning, or units, while an exact model has reads and puts to repeat."""
 
-from contextlib import suppress
-
 import numpy as np
 import pytest
 
-from gridlink import ReplayMismatch
+from gridlink import ConfigError
 from tests.runs.stories import globe
 from tests.runs.test_edits import edit
 
@@ -49,15 +47,10 @@ def test_it_is_taken_at_a_checkpoint(start_run, key):
 
 
 @pytest.mark.parametrize("key", EDITS)
-def test_one_job_with_keep_first_gets_past_a_failed_replay(start_run, key):
+def test_elsewhere_only_if_the_models_keep_their_first_puts(start_run, key):
     job(run := start_run(TEXT, up=False), 3)
-    with suppress(ReplayMismatch):
+    with pytest.raises(ConfigError, match="rewind, or finish the job"):
         job(edit(run, EDITS[key]), 3)
-    assert job(edit(run, EDITS[key] + 'replay = "keep-first"'), 5) == 5
+    lenient = EDITS[key].replace("ranks = 1", 'ranks = 1\nreplay = "keep-first"')
+    assert job(edit(run, lenient), 5) == 5
     assert job(edit(run, EDITS[key]), 7) == 7
-
-
-@pytest.mark.parametrize("key", ["extensive", "vectors"])
-def test_a_gain_between_equal_grids_is_taken(start_run, key):
-    job(run := start_run(TEXT, up=False), 3, shape=(4, 8))
-    assert job(edit(run, EDITS[key]), 5, shape=(4, 8)) == 5

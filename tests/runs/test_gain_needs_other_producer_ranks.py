@@ -8,7 +8,6 @@ import gridlink
 from gridlink.client import admin
 from gridlink.launch.resume import resumed
 from tests.harness import PATIENCE, cli, wait_until
-from tests.plan.test_maps_keep_their_word import saved
 from tests.runs.test_edits import edit
 
 TEXT = """
@@ -79,12 +78,12 @@ def test_it_is_taken_while_every_rank_has_kept_them(start_run):
     assert job(run.up(), 3, (3, 3)) == pytest.approx([12, 12])
 
 
-def test_a_gain_that_needs_no_other_ranks_is_taken_after_a_crash(start_run, monkeypatch):
+def test_a_gain_that_needs_no_other_ranks_is_taken(start_run, monkeypatch):
     """Nobody needs the land's second rank, which lets its steps go."""
     monkeypatch.setitem(globals(), "SEA", gridlink.Grid.rectilinear([0, 4, 9], [0, 10]))
     job(run := start_run(AVERAGED), 3, (1, 1))
     await_release(run.up(), "land 1 out 1")
-    run.kill_broker(*run.broker_processes())
+    run.down()
     assert job(edit(run, GAINED).up(), 3, (3, 3)) == pytest.approx([4, 4])
 
 
@@ -113,19 +112,12 @@ def test_a_gain_that_changes_no_value_does_not_wait(start_run, monkeypatch):
     assert job(run.up(), 3, (3, 3)) == pytest.approx([10, 10])
 
 
-@pytest.mark.parametrize("units, maker", [("1", "CDO"), ("1", "other"), ("kg s-1", "CDO")])
-def test_a_machine_with_its_own_folder_refuses_a_total_that_may_need_other_ranks(
-    start_run, tmp_path, units, maker
-):
-    said = {"map_method": "Conservative remapping", "normalization": "destarea", maker: "2.1"}
-    path = saved(tmp_path, np.eye(2), LAND, SEA, **said)
-    mapped = 'fields.x = { from = "x", method = "conservative" }', f'weights = "{path}"'
-    before, after = (t.replace(*mapped).replace('"1"', f'"{units}"') for t in (AVERAGED, GAINED))
-    (run := start_run(before)).down()
+def test_a_machine_with_its_own_folder_takes_no_gain_and_no_other_order(start_run):
+    (run := start_run(AVERAGED)).down()
     run.folder.store_file.unlink()
-    gained = edit(run, after).spec
-    if (units, maker) == ("1", "CDO"):
-        with pytest.raises(gridlink.ConfigError, match="Take the gain out"):
-            resumed(gained, run.folder)
-    else:
-        assert resumed(gained, run.folder).components == gained.components
+    land, head, sea = AVERAGED.partition("[components.sea]")
+    for text in GAINED, head + sea + land:
+        with pytest.raises(gridlink.ConfigError, match="a folder that all the machines share"):
+            resumed(edit(run, text).spec, run.folder)
+    said = edit(run, GAINED.replace("true", "false")).spec
+    assert resumed(said, run.folder).components == said.components

@@ -34,6 +34,8 @@ def test_no_state_or_archive_mixes_two_versions(start_run, redecompose):
     if redecompose:
         assert cli("up", run.file, "--dir", run.dir).returncode == 0
         run.holders("ocean"), run.holders("air"), run.down()
+        assert "rewind, or finish the job" in cli(*words, "--redecompose").stderr
+        assert cli("rewind", "--dir", run.dir).returncode == 0
     supervisor = run.start(gridlink_command(*words, *["--redecompose"] * redecompose))
     assert supervisor.wait() == 0, supervisor.output
     require_one_version(run, 8, run.dir)

@@ -11,12 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from gridlink import ConfigError
-from gridlink.launch import local
-from gridlink.launch.resume import begin_job, resumed
-from gridlink.wire.folder import RunManifest
 from tests.grids.gridfiles import EAST, NORTH, write
 from tests.harness import Run, cli
 from tests.runs import stored
@@ -159,7 +154,7 @@ def test_steps_that_0_4_0_cut_anew_are_read_by_its_plan_and_later_ones_by_todays
 def test_a_change_waits_for_those_steps_too(merged, change):
     merged.file.write_text(change(merged.file.read_text()))
     for command in "check", "up":
-        assert "0.4.0 edited the run" in cli(command, merged.file, "--dir", merged.dir).stderr
+        assert "or finish the job" in cli(command, merged.file, "--dir", merged.dir).stderr
     read(merged.up(), 3, 3), merged.down()
     assert (done := cli("up", merged.file, "--dir", merged.dir)).returncode == 0, done.stderr
 
@@ -167,27 +162,6 @@ def test_a_change_waits_for_those_steps_too(merged, change):
 def test_a_broker_that_is_started_by_hand_refuses_the_gain(run):
     run.file.write_text(with_a_vector(run.file.read_text()))
     assert "Only `gridlink up`" in cli("broker", run.file, "--dir", run.dir, "--name", "b0").stderr
-
-
-def test_the_brokers_refuse_a_gain_that_no_launcher_could_check_and_keep_the_steps(
-    run, monkeypatch
-):
-    text, before = run.file.read_text(), run.folder.manifest().run
-    monkeypatch.setattr(local, "carry_over", lambda *_: None)  # As without a shared folder.
-    with pytest.raises(ConfigError, match="take the gain out"):
-        read(edit(run, with_a_vector(text)).up(), 3, 3)
-    run.down()
-    run.folder.write_manifest(replace(run.folder.manifest(), run=before))
-    np.testing.assert_allclose(read(edit(run, text).up(), 3, 3), [[281] * 104, [282] * 104])
-
-
-def test_a_machine_with_a_folder_of_its_own_can_take_that_gain_back(run):
-    text = run.file.read_text()
-    run.folder.store_file.unlink()
-    for each, vectors in [(with_a_vector(text), (("x", "y"),))] * 2 + [(text, ())]:
-        manifest = RunManifest(run=resumed(edit(run, each).spec, run.folder))
-        begin_job(run.folder, manifest, apart=True)
-        assert run.folder.manifest().run.components["ocean"].outputs["out"].vectors == vectors
 
 
 if __name__ == "__main__":

@@ -57,6 +57,6 @@ def test_a_job_that_failed_on_its_map_goes_on_once_that_is_mended(run, tmp_path)
     run.down(), run.up()
     with pytest.raises(gridlink.ConfigError, match=r"map\.nc"):
         job(run, 40, 0)
-    run.down()
+    run.down(), cli("rewind", "--dir", run.dir)
     write_map(tmp_path / "map.nc", 2)
     job(run.up(), 40, 2)

@@ -196,7 +196,7 @@ def test_an_edit_is_made_at_a_cut(start_run):
     job(run, 0, 250)
     run.down()
     edit(run, TOGETHER + models() + model("ice", reads=READS, checkpoint_every=100))
-    with pytest.raises(ConfigError, match="did not stop at the last cut, t=200"):
+    with pytest.raises(ConfigError, match="past its restart_time, t=200"):
         run.up()
     rewind(run)
     job(run.up(), 200, 230)
@@ -218,7 +218,7 @@ def test_models_that_gain_checkpoints_with_the_setting_must_have_stopped_level(s
     if level:
         assert [link.restart_time for link in join(run.up())] == [20, 20]
     else:
-        with pytest.raises(ConfigError, match="would take it back to t=0"):
+        with pytest.raises(ConfigError, match="did not stop at t=20 with the others"):
             run.up()
 
 

@@ -13,6 +13,7 @@ from gridlink.client.net.session import Session
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.config.runfile import load
 from gridlink.launch import local
+from gridlink.launch.rewind import rewind
 from gridlink.wire import messages as m
 from tests.harness import cli, results
 from tests.runs.mishaps import cut_power
@@ -118,6 +119,13 @@ def run_job(run, deal, states, end, ahead=False):
     return starts
 
 
+def at_its_cut(run):
+    with pytest.raises(gridlink.ConfigError, match="rewind, or finish the job"):
+        resume(run, redecompose=True)
+    rewind(run.folder, None)
+    return run
+
+
 def last(states):
     return {name: own["last"].tobytes() for name, own in states.items()}
 
@@ -132,11 +140,11 @@ def unbroken(story):
 def test_a_chain_on_other_ranks_and_cells_has_the_bits_of_an_unbroken_run(story, unbroken):
     run, states = story(coupled(2, 2)), {}
     assert run_job(run, blocks, states, 90) == {0}
-    assert run_job(resume(run, coupled(5, 1)), shuffled, states, 160) == {60}
+    assert run_job(resume(at_its_cut(run), coupled(5, 1)), shuffled, states, 160) == {60}
     assert not run.folder.inheritance_dir.exists()
-    assert run_job(resume(run, redecompose=True), blocks, states, 250) == {120}
+    assert run_job(resume(at_its_cut(run), redecompose=True), blocks, states, 250) == {120}
     assert run_job(resume(run), blocks, states, 280) == {240}
-    assert run_job(resume(run, coupled(3, 4)), shuffled, states, 400) == {240}
+    assert run_job(resume(at_its_cut(run), coupled(3, 4)), shuffled, states, 400) == {240}
     assert last(states) == unbroken
 
 
@@ -145,8 +153,8 @@ def test_ranks_killed_at_different_steps_go_on_from_the_checkpoint(story, unbrok
     """The first rank alone has ended a window, or folded a batch, that began before it."""
     run, states = story(coupled(2, 2)), {}
     run_job(run, blocks, states, end, ahead=True)
-    join_all(resume(run, coupled(4, 3)), shuffled)
-    run.down()  # Nothing was replayed, so the grafts are handed on.
+    join_all(resume(at_its_cut(run), coupled(4, 3)), shuffled)
+    run.down()
     run_job(resume(run, coupled(3, 1)), blocks, states, 400)
     assert last(states) == unbroken
 
@@ -155,7 +163,7 @@ def test_ranks_killed_at_different_steps_go_on_from_the_checkpoint(story, unbrok
 def test_a_kill_during_the_takeover_loses_nothing(story, unbroken, kill, monkeypatch):
     run, states = story(coupled(2, 2)), {}
     run_job(run, blocks, states, 150)
-    resume(run, coupled(3, 1))
+    resume(at_its_cut(run), coupled(3, 1))
     grid = GRIDS["ocean"]
     links = [run.link("ocean", 0, grid=grid, cells=shuffled(grid.size, 3)[0])]
     if kill == "a broker":
@@ -362,20 +370,20 @@ def test_producers_at_different_steps_without_checkpoints_are_refused(story, joi
     links = [run.link("ocean", r, cells=c) for r, c in enumerate((SOUTH, NORTH)[:joined])]
     put(links[0], 0, 10, cells=SOUTH)
     run.down()
-    refused(run, pair(), 'before their put of "out" at t=0, and others before t=20')
+    refused(run, pair(), "some ranks of ocean .* rewind, or finish the job")
 
 
 def test_consumers_at_different_reads_without_checkpoints_cannot_change_their_ranks(story):
-    run = story(pair({"ranks": 2, "checkpoint_every": 100}, {"ranks": 2}))
+    run = story(pair({"ranks": 2}, {"ranks": 2}))
     oceans = [run.link("ocean", r, cells=c) for r, c in enumerate((SOUTH, NORTH))]
     south, north = run.link("air", 0, cells=SOUTH), run.link("air", 1, cells=NORTH)
     for link, cells in zip(oceans, (SOUTH, NORTH), strict=True):
         put(link, 0, 10, 20, 30, cells=cells)
     read(south, 0, 10, 20, 30, cells=SOUTH)
     put(oceans[0], 40, 50, 60, cells=SOUTH)  # Their credit comes with the release.
-    read(north, 0, cells=NORTH)
+    read(north, 0, 10, 20, cells=NORTH), put(oceans[1], 40, 50, 60, cells=NORTH)
     run.down()
-    refused(run, pair({"checkpoint_every": 100}), 'air have yet to get "ocean" at t=')
+    refused(run, pair(), 'only some ranks of air have made the read of "ocean"')
 
 
 def test_a_run_whose_brokers_forgot_some_ranks_is_refused(story):
@@ -399,5 +407,5 @@ def test_a_store_that_does_not_know_the_stored_steps_is_refused(story):
     refused(run, pair(), "knows nothing of the steps of the ranks on b0")
 
 
-def test_any_other_change_is_still_refused(story):
-    refused(halves(story, 0), pair(lag=10), "lag was 0 and is now 10")
+def test_a_change_of_the_runs_own_times_is_refused(story):
+    refused(halves(story, 0), table("run", begin=10) + pair(), "begin was 0 and is now 10")

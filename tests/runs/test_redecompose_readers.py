@@ -1,8 +1,7 @@
-"""A consumer without checkpoints goes on reading, wherever its ranks were at the change."""
+"""A consumer without checkpoints goes on reading, once its ranks with sources are at one read."""
 
 import time
 
-import numpy as np
 import pytest
 
 import gridlink
@@ -18,7 +17,7 @@ RELEASE = 1.5
 
 
 def wiring(ocean, air=2, **input):
-    ranks = {"ranks": ocean, "checkpoint_every": 1000}, {"ranks": air}
+    ranks = {"ranks": ocean}, {"ranks": air}
     return table("storage", durability="disk") + pair(*ranks, max_behind=20, **input)
 
 
@@ -70,11 +69,16 @@ def test_ranks_resume_after_a_power_cut_and_a_job_in_which_only_one_of_them_read
     read(airs()[0], 30, 40, 50, cells=cells[0])
     time.sleep(RELEASE)
     run.down()
-    put(resume(run, wiring(1)).link("ocean"), 90)
+    refused(run, wiring(1), "only some ranks of air")
+    put_halves(halves(resume(run, wiring(2)), "ocean"), 90)
     for link, own, unread in zip(airs(), cells, (60, 30), strict=True):
         first = link.next_time("ocean")
         assert first <= unread
-        read(link, *range(first, 100, 10), cells=own)
+        read(link, *range(first, 90, 10), cells=own)
+        link.close()
+    run.down(), resume(run, wiring(1)).link("ocean")
+    for link, own in zip(airs(), cells, strict=True):
+        read(link, 90, cells=own)
 
 
 @pytest.mark.parametrize("input", [{}, {"reduce": "mean", "every": 20}])
@@ -91,14 +95,11 @@ def test_ranks_at_different_reads_keep_their_places_and_their_cells(story, input
     places = [link.next_time("ocean") for link in (south, north)]
     time.sleep(RELEASE)
     run.down()
-    resume(run, wiring(1, **input)).link("ocean")
-    with pytest.raises(gridlink.ConfigError, match="stopped at different reads"):
-        run.link("air", 1, cells=np.flip(SOUTH))
-    assert [link.next_time("ocean") for link in halves(run, "air")] == places
-    run.down()
-    refused(run, wiring(1, 1, **input), "air have yet to get")  # The south's cells are gone.
+    for edited in wiring(1, **input), wiring(2, 1, **input):
+        refused(run, edited, "only some ranks of air .* rewind, or finish the job")
     put_halves(halves(resume(run, wiring(2, **input)), "ocean"), 100, 110, 120)
     south, north = halves(run, "air")
+    assert [link.next_time("ocean") for link in (south, north)] == places
     with pytest.raises(gridlink.StepReleased):
         south.get("ocean", places[1])
     reads(south, SOUTH, 130)

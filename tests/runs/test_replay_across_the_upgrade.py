@@ -83,7 +83,7 @@ def test_an_edit_waits_for_a_checkpoint_or_a_rewind(start_run, jobs):
     run = unpacked(start_run)
     for _ in range(jobs):
         job(run, 3)
-    with pytest.raises(ConfigError, match="any edit corrects the weights"):
+    with pytest.raises(ConfigError, match="rewind, or finish the job"):
         edit(run, TEXT.replace('"land.out"', '{ from = "land.out", delivery = "bundled" }')).up()
     assert cli("rewind", "--dir", run.dir).returncode == 0
     assert {*job(run, 6)} == {26}
@@ -91,13 +91,8 @@ def test_an_edit_waits_for_a_checkpoint_or_a_rewind(start_run, jobs):
 
 def test_keep_first_lets_an_edit_through_while_an_old_read_is_replayed(start_run):
     text = TEXT.replace('"land.out"', '{ from = "land.out", delivery = "bundled" }')
-    assert job(edit(run := unpacked(start_run), text + 'replay = "keep-first"'), 5) == [26] * 3
-    assert job(edit(run, text), 7) == [26] * 3
-
-
-def test_an_edit_is_taken_between_checkpoints_once_no_old_read_is_replayed(start_run):
-    assert job(run := unpacked(start_run), 5) == [25.71, 26, 26]
-    text = TEXT.replace('"land.out"', '{ from = "land.out", delivery = "bundled" }')
+    lenient = text.replace("ranks = 1", 'ranks = 1\nreplay = "keep-first"')
+    assert job(edit(run := unpacked(start_run), lenient), 5) == [26] * 3
     assert job(edit(run, text), 7) == [26] * 3
 
 

@@ -55,7 +55,7 @@ def test_after_a_blow_up_a_rewind_and_a_fix_the_archive_is_that_of_an_unbroken_r
 
 
 def test_a_cut_outlives_a_change_of_ranks_before_and_after_the_rewind(tmp_path, unbroken):
-    run = blown_up(tmp_path)
+    rewind(run := blown_up(tmp_path))
     run.file.write_text(run_file(DAYS, ranks=3, archiver=3))
     assert cli("up", run.file, "--dir", run.dir).returncode == 0
     run.down()

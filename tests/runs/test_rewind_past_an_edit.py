@@ -121,8 +121,8 @@ def test_so_it_does_when_inexact_models_go_back_by_themselves(tmp_path):
         plain = run_file(days, **settings)
         return plain.replace('fields = ["x"], every = "1d"', 'fields = ["x", "y"], every = "1d"')
 
-    test_rewind.job(run := Run(tmp_path, run_file(8, air="3d")))
-    edit(run, with_y(8, air="3d")).up().down()
+    test_rewind.job(run := Run(tmp_path, run_file(6, air="3d")))
+    test_rewind.job(edit(run, with_y(8, air="3d")))
     (tmp_path / "round-off").touch()
     said = test_rewind.job(edit(run, with_y(11, **INEXACT))).stderr
     assert "exactly. Rewound to t=518400 (6d)" in said

@@ -38,7 +38,7 @@ def means_of_v(run, *times):
 
 @pytest.mark.parametrize("edit", ["none", "before", "with it", "after"])
 def test_only_later_windows_are_a_vectors(story, edit):
-    put(run := story(TEXT), 0)
+    put(run := story(TEXT), 0, 1)
     one_rank = GAINED.replace("ranks = 2", "ranks = 1")
     jobs = {
         "none": [GAINED, GAINED],
@@ -48,13 +48,13 @@ def test_only_later_windows_are_a_vectors(story, edit):
     }
     for text in jobs[edit]:
         run.down(), resume(run, text)
-    put(run, *range(1, 8))
+    put(run, *range(2, 8))
     assert means_of_v(run, 4, 8) == [1.5, 5]
 
 
 @pytest.mark.parametrize("cut, means", [(0, [1, 5]), (2, [1.5, 5]), (4, [1.5, 5])])
 def test_after_a_rewind_the_gain_holds_from_the_cut(story, cut, means):
-    put(run := story(TEXT), *range(5))
+    put(run := story(TEXT), *range(4))
     run.down(), resume(run, GAINED).down()
     rewind(run, "--to", cut)
     put(run.up(), *range(cut, 8))

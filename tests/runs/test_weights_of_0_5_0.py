@@ -208,13 +208,13 @@ def test_a_run_whose_weights_are_unchanged_is_told_nothing(unpacked, caplog):
     assert "sea.in" not in logged(run) + caplog.text
 
 
-def test_it_takes_an_edit_at_once_though_a_read_is_half_made(unpacked):
-    same, rounded = unpacked("same_edges"), unpacked("rounded_edges")
-    edited = same.file.read_text() + 'delivery = "bundled"\n'
-    edit(same, edited).up().join("land", grid=DOUBLE).close()
-    assert read(same, DOUBLE, 4, 4) == [[7, 7], [-1] * 3]
+def test_it_takes_an_edit_once_its_half_made_read_is_finished(unpacked):
+    text = (run := unpacked("same_edges")).file.read_text()
     with pytest.raises(ConfigError, match="only some ranks of sea"):
-        edit(rounded, edited).up()
+        edit(run, text + 'delivery = "bundled"\n').up()
+    assert read(edit(run, text).up(), DOUBLE, 2, 2) == [[], [-1]]
+    run.down(), edit(run, text + 'delivery = "bundled"\n').up().join("land", grid=DOUBLE).close()
+    assert read(run, DOUBLE, 4, 4) == [[7, 7], [-1] * 2]
 
 
 @pytest.mark.parametrize("case", ["half_planned", "forgotten"])

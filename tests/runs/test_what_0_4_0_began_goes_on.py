@@ -143,10 +143,11 @@ def test_edges_past_a_turn_go_on(run):
 
 
 def test_edges_past_a_turn_go_on_after_a_gain(run):
-    run.down()
+    read_air(run, [1, 2]), run.down()
     text = run.file.read_text()
     run.file.write_text(text.replace('"W m-2"', '{ units = "W m-2", extensive = true }'))
     assert (done := cli("up", run.file, "--dir", run.dir)).returncode == 0, done.stderr
+    run.join("sun", grid=globe(8, 4)).close()
     with run.join("land", grid=gridlink.Grid.rectilinear(*PAST_A_TURN)) as link:
         assert link.get("in", 1, timeout=60)["x"].sum() == pytest.approx(32, rel=1e-3)
 
@@ -174,7 +175,7 @@ def test_edges_past_a_turn_go_on_after_edits_and_their_reader_is_warned(run, cap
 
 
 def test_an_edit_corrects_kept_weights_once_no_saved_step_would_lack_cells(run, caplog):
-    assert "corrects the weights of an earlier release" in edit(run, "early").stderr
+    assert "needs values of ocean that were not kept" in edit(run, "early").stderr
     run.file.write_text(run.file.read_text().partition("[components.early]")[0])
     np.testing.assert_allclose(read_air(run.up(), [1, 2])[1], 282)
     assert (done := edit(run, "late")).returncode == 0, done.stderr
@@ -203,7 +204,7 @@ def test_an_edit_is_refused_also_if_the_map_has_moved(run):
     run.down()
     old = run.path.parent / "map.nc"
     run.file.write_text(run.file.read_text().replace(str(old), str(old.rename(moved / old.name))))
-    assert "corrects the weights of an earlier release" in edit(run, "early").stderr
+    assert "needs values of ocean that were not kept" in edit(run, "early").stderr
 
 
 def test_a_history_file_that_is_unclear_as_cf_goes_on(run):

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from gridlink import ConfigError
 from tests.grids.gridfiles import EAST, NORTH, write
 from tests.harness import cli
 from tests.runs.stories import INDEX, check, exchange, globe, model, pair, put, read
@@ -17,7 +16,6 @@ ranks = 1
 outputs.out = { every = 10, fields = ["u", "v"] }
 [components.air]
 ranks = 1
-checkpoint_every = 80
 inputs.in = { from = "ocean.out", every = 20, lag = 10, reduce = "mean", vectors = ["u", "v"] }
 """
 
@@ -72,7 +70,7 @@ def test_a_model_gains_checkpoints_among_its_initial_reads(story, tmp_path, edit
 
 
 @pytest.mark.parametrize("before, after", [({}, CUTS), (CUTS, {})], ids=["gained", "lost"])
-def test_checkpoints_change_only_once_the_ranks_have_had_a_rewind(story, before, after):
+def test_checkpoints_may_change_before_the_ranks_have_had_a_rewind(story, before, after):
     def text(air, delivery="direct"):
         return pair(CUTS, air, lag=30, max_behind=12, delivery=delivery)
 
@@ -81,23 +79,14 @@ def test_checkpoints_change_only_once_the_ranks_have_had_a_rewind(story, before,
         put(ocean, 0, 10, 20, 30), ocean.checkpoint(40), put(ocean, 40), air.get("ocean", 30)
         if before:
             air.checkpoint(40), air.get("ocean", 40), air.get("ocean", 50)
-    run.down(), resume(run, text(before)).down(), rewind(run)
-    with pytest.raises(ConfigError, match="join and close"):
-        resume(run, text(after))
-    resume(run, text(before)), run.link("ocean").close(), run.link("air").close()
-    run.down(), resume(run, text(after)).link("ocean")
+    run.down(), rewind(run), resume(run, text(before)).down(), rewind(run)
+    resume(run, text(after)).link("ocean")
     check(run.link("air").get("ocean", 40, timeout=60), 10)
 
 
-def test_a_model_that_gets_the_step_before_is_not_sent_back_as_it_gains_checkpoints(story):
-    run = story(pair({}, {"puts": True}))
-    with run.link("ocean") as ocean, run.link("air") as air:
-        put(ocean, 0, 10, 20), read(air, 0, 10), put(air, 0, 10, 20)
-    run.down(), resume(run, pair({}, {"puts": True} | CUTS))
-    assert run.link("air").restart_time == 30
-
-
-def test_nor_is_one_whose_initial_file_came_after_those_reads_were_due(story, tmp_path):
+def test_an_initial_file_that_came_late_sends_no_model_back_as_it_gains_checkpoints(
+    story, tmp_path
+):
     def text(air, **mean):
         reads = {"ocean": {}, "mean": {"source": "ocean", "every": 80, "reduce": "mean"} | mean}
         return model("ocean", puts=True) + model("air", reads=reads, **air)

@@ -68,11 +68,11 @@ class Model(Process):
             time, shape = self.time, link.cell_shapes[""]
             if every and not time % every:
                 link.checkpoint(time)
+            if time == world.halt:
+                sleep(1e9)
             if link.spec.outputs:
-                world.last_begun = max(world.last_begun, time)
                 fields = {name: np.full(shape, value(time, name, rewinds)) for name in _SHIFTS}
                 link.put(OUTPUT, time, fields)
-                world.last_saved = max(world.last_saved, time)
             for name, first in firsts.items():
                 if time >= first and link.due(name, time):
                     self._check(name, link.get(name, time), rewinds)
@@ -96,8 +96,8 @@ class Experiment(World):
     def __init__(self, durability, seed):
         super().__init__(_scenario(durability), seed, model=Model)
         self.seen, self.carryovers = {}, {}
-        self.last_begun = self.last_saved = -1
-        """Of any rank's puts."""
+        self.halt = None
+        """A time at which the ranks stand still."""
         self.before, self.edited_at = self.scenario.run, inf
         """The run file of the first job, and the first time that nobody had put in it."""
 
@@ -167,6 +167,15 @@ class Experiment(World):
         sleep(3)
         for name in self.names:
             self.start_broker(name)
+
+    def stop_level(self, cut):
+        """Once every rank has come to the cut."""
+        self.halt = cut
+        self.start()
+        until(lambda: all(rank.time == cut for rank in self.ranks.values()), 60, 0.01)
+        until(lambda: cut in self.records("component/").cuts(), 60, 0.01)
+        self.stop()
+        self.halt = None
 
     def stop(self):
         """As `gridlink down`, with the ranks at work."""

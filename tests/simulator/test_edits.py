@@ -21,6 +21,8 @@ from tests.simulator.histories import FAULTS, OTHER, STEPS, play, sweep, sweep_e
 from tests.simulator.media import Folder, Store
 from tests.simulator.scenario import FIELD, INPUT, component
 
+CUT = 8
+
 
 def edited(run):
     """Fields are added and redefined, an input is added, and the ocean has one rank more."""
@@ -40,20 +42,8 @@ def edited(run):
     return replace(run, components=components)
 
 
-def first_unput(world, pick):
-    """By the holders' memory. They differ only where one has a put that never returned."""
-
-    def of(holder, shard):
-        members = world.brokers[holder.name].node.replicas[shard].state.everyone()
-        return max((each.next for *_, m in members for each in m.streams.values()), default=0)
-
-    return max(pick(of(h, shard) for h in p.holders) for shard, p in world.placements().items())
-
-
 def carry_over(world):
     """The launcher's own code, on the simulated disks and store. Only the carryovers are files."""
-    earliest = max(first_unput(world, min), world.last_saved + 1)
-    latest = min(first_unput(world, max), world.last_begun + 1)
     disks, keys = [(disk, disk.files()) for disk in world.disks.values()], {}
     world.scratch = TemporaryDirectory()
     draft = RunFolder(Path(world.scratch.name))
@@ -69,10 +59,10 @@ def carry_over(world):
         patch.object(drafting, "SqliteStore", store(keys)),
     ):
         stored = stored_run.StoredRun(world.folder)
-        run = drafting.prepare(edited(world.before), stored, draft, new_cells=False)
+        run = drafting.Edit(edited(world.before), stored, drafting.Joins()).write(draft)
     world.edited_at = run.components["air"].inputs[INPUT].versions[-1].until
-    if not earliest <= world.edited_at <= latest:
-        raise Breach("edit", f"it holds from t={world.edited_at}, not {earliest} to {latest}")
+    if world.edited_at != CUT:
+        raise Breach("edit", f"it holds from t={world.edited_at}, not {CUT}")
     for disk in world.disks.values():
         disk.become("empty")
     world.keys, world.scenario.run = keys, run
@@ -81,8 +71,7 @@ def carry_over(world):
 
 
 def next_job(world):
-    world.run_past_two_cuts()
-    world.stop()
+    world.stop_level(CUT)
     carry_over(world)
     world.start()
 
@@ -104,8 +93,8 @@ def as_its_ranks_take_over(world, fault, point):
 
 def and_rewound_to_before_that(world, fault, point):
     next_job(world)
-    until(lambda: world.ranks["ocean", 0].time >= 15, 60, 0.01)
-    world.in_background(cut := 8 if point % 2 else 4)
+    until(lambda: world.ranks["ocean", 0].time >= 11, 60, 0.01)
+    world.in_background(cut := CUT if point % 2 else 0)
     struck = world.strike_and_finish(fault, point, (cut,))
     require_the_new_input(world, (cut,))
     return struck
@@ -113,7 +102,7 @@ def and_rewound_to_before_that(world, fault, point):
 
 def and_rewound_while_they_take_over(world, fault, point):
     next_job(world)
-    world.in_background(cut := 8 if point % 2 else 4)
+    world.in_background(cut := CUT if point % 2 else 0)
     struck = world.strike_and_finish(fault, point, (cut,))
     require_the_new_input(world, (cut,))
     return struck
@@ -134,7 +123,7 @@ def test_no_fault_at_any_message_gives_a_frame_the_wrong_fields(story, fault, du
 def test_an_edit_that_kept_its_time_after_a_rewind_would_be_noticed(monkeypatch, who):
     monkeypatch.setattr(who, "in_history", lambda run, _: run)
     with pytest.raises(Breach, match=r"fields|value|gap"):
-        play(and_rewound_to_before_that, "pause", "auto", 1)
+        play(and_rewound_to_before_that, "pause", "auto", 2)
 
 
 if __name__ == "__main__":

@@ -1,14 +1,13 @@
 """A stand-in's later files may have values where the earlier ones had none, as when ice spreads.
 
-A job that begins with a carryover makes its weights anew, so the mask can widen then. The new
-cells are invalid in the saved steps, as in a run that had all the files at its start.
+A job that begins with a carryover makes its weights anew, so the mask can widen then. As under
+`--remask`, the saved steps keep the mask that they were put with.
 """
 
 import logging
 from collections.abc import Mapping
 from dataclasses import replace
 from functools import partial
-from math import inf
 
 import numpy as np
 
@@ -65,60 +64,11 @@ def _obstacle(
                     "it again, without the source's mask."
                 )
             merge_fills = isinstance(whole, MergedCoupling) and whole.merge.fill != "none"
-            fills = merge_fills or _fills(part.input)
-            if why := _read_in_the_way(handle, part, fills):
-                return why
-            if added and fills:
+            if added and (merge_fills or _fills(part.input)):
                 return (
                     f"{whole.key} fills those cells, and would no longer. Put the new field "
                     f'"{added[0]}" in an output with a `grid` name of its own.'
                 )
-    return ""
-
-
-def _read_in_the_way(handle: RunHandle, read: Coupling, fills: bool) -> str:
-    """New weights change at least the last bits of any read, and may need cells that nobody did.
-
-    A rank that had no sources may be behind: unless it `fills`, its saved steps stay missing.
-    """
-
-    def rewound(t: int, cut: int | None) -> int:
-        return t if cut is None else min(t, read.first_after(cut))
-
-    producer, consumer = map(handle.carried_steps, (read.producer, read.consumer))
-    status = handle.status(max(20, handle.spec().lost))
-    ranks = (rank.inputs for rank in status.ranks if rank.component == read.consumer)
-    joined = [each[read.name] for each in ranks if read.name in each]
-    carried = [rewound(t, consumer.cut) for t in consumer.unread.get(read.name, [])]
-    places = [max(t, read.first) for t in carried or joined or [0]]
-    unread = max(places + joined)
-    wanted, resumed = min(places), unread
-    if read.checkpoint_every:
-        (reader,) = (each for each in status.components if each.name == read.consumer)
-        wanted = read.first_after(reader.restart_time)
-        resumed = min(unread, wanted)
-    last, unput = resumed - read.input.every, producer.unput.get(read.input.output, inf)
-    if last >= read.first and read.window(last)[1] >= unput:
-        return (
-            f"a rank that had no sources has made reads of {read.key} that are yet to be put. "
-            "Go back before those with `gridlink rewind`."
-        )
-    if resumed < unread:
-        return (
-            f"{read.key} would then repeat its reads from t={resumed} with other values. Go back "
-            "to a checkpoint with `gridlink rewind`."
-        )
-    slowest = max(wanted, places[0]) if carried and not fills else wanted
-    if slowest < unread:
-        return (
-            f"only some ranks have made the read of {read.key} at t={wanted}. First let a job with "
-            "only the earlier files bring all of them to one read."
-        )
-    if wanted < rewound(producer.whole_from.get(read.key, 0), producer.cut):
-        way = "Go back to a checkpoint with `gridlink rewind`." if read.checkpoint_every else _ANEW
-        return f"the read of {read.key} at t={wanted} may then need puts that were not kept. {way}"
-    if (producer.cut or 0) > read.output.begin and (read.input.lag or read.reduced):
-        return f"reads of {read.key} across the rewind may need puts that were not kept. {_ANEW}"
     return ""
 
 

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from gridlink.cli.options import RunFile
+from gridlink.cli.options import Remask, RunFile
 
 
 def command(
@@ -17,6 +17,7 @@ def command(
             show_default="GRIDLINK_RUN, if that holds a run",
         ),
     ] = None,
+    remask: Remask = False,
 ) -> None:
     """Validate a run file or a namcouple and show how it was understood."""
     from gridlink.config.description import describe
@@ -45,7 +46,7 @@ def command(
         if folder:
             from gridlink.launch.preview import preview
 
-            for line in preview(run, RunFolder(folder)):
+            for line in preview(run, RunFolder(folder), remask):
                 typer.echo(line)
         else:
             refuse_unheeded(run.components, {})

@@ -21,6 +21,9 @@ SimulateMachines = Annotated[
     bool,
     typer.Option("--simulate-machines", help="Treat each broker as a machine of its own."),
 ]
+Remask = Annotated[
+    bool, typer.Option("--remask", help="Resume a stopped run whose grids have other masks.")
+]
 Redecompose = Annotated[
     bool, typer.Option("--redecompose", help="Resume a stopped run whose ranks have other cells.")
 ]

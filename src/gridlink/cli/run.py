@@ -8,6 +8,7 @@ from gridlink.cli.options import (
     JobLength,
     Quiet,
     Redecompose,
+    Remask,
     Restarts,
     RunFile,
     SimulateMachines,
@@ -30,6 +31,7 @@ def command(
     brokers: BrokerCount = None,
     simulate_machines: SimulateMachines = False,
     redecompose: Redecompose = False,
+    remask: Remask = False,
     restarts: Restarts = 5,
     quiet: Quiet = False,
     stop_before: Annotated[
@@ -109,12 +111,14 @@ def command(
     place = RunFolder(folder)
     run = native or described.rehearse(place, can_restart=restarts > 0)
 
-    def job(redecompose: bool, repeatable: bool) -> int:
+    def job(redecompose: bool, remask: bool, repeatable: bool) -> int:
         launcher: Launcher
         if in_allocation() and not (local or brokers or simulate_machines):
-            launcher = Allocation(run, place, margin, port, redecompose, spares, network, domains)
+            launcher = Allocation(
+                run, place, margin, port, redecompose, spares, network, domains, remask
+            )
         else:
-            launcher = LocalLauncher(run, place, brokers, simulate_machines, redecompose)
+            launcher = LocalLauncher(run, place, brokers, simulate_machines, redecompose, remask)
         typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)
         echo = None if quiet else typer.echo
         with recording(RunHandle(place)):
@@ -127,8 +131,8 @@ def command(
                 length=length,
             )
 
-    if (status := job(redecompose, repeatable=True)) == supervisor.AGAIN:
-        status = job(redecompose=False, repeatable=False)
+    if (status := job(redecompose, remask, repeatable=True)) == supervisor.AGAIN:
+        status = job(redecompose=False, remask=False, repeatable=False)
     if status in (supervisor.OUT_OF_TIME, supervisor.AT_CUT):
         chain.require_progress(run, place, finished=status == supervisor.AT_CUT)
     if status == supervisor.AT_CUT:

@@ -1,6 +1,6 @@
 import typer
 
-from gridlink.cli.options import BrokerCount, Folder, Redecompose, RunFile, SimulateMachines
+from gridlink.cli.options import BrokerCount, Folder, Redecompose, Remask, RunFile, SimulateMachines
 
 
 def command(
@@ -9,6 +9,7 @@ def command(
     brokers: BrokerCount = None,
     simulate_machines: SimulateMachines = False,
     redecompose: Redecompose = False,
+    remask: Remask = False,
 ) -> None:
     """Start a run's brokers in the background, or those that are missing, and resume its data."""
     import shlex
@@ -20,6 +21,6 @@ def command(
 
     run, place = load(run_file, why_no_shares), RunFolder(folder)
     place.hold()
-    up(run, place, brokers, simulate_machines, redecompose)
+    up(run, place, brokers, simulate_machines, redecompose, remask)
     typer.echo(f"{len(place.manifest().local)} brokers serve {run_file}. For the models:")
     typer.echo(f"export GRIDLINK_RUN={shlex.quote(str(place.path))}")

@@ -262,7 +262,7 @@ def enter(
             return len(session.rewinds)
 
         rank_carryover = (
-            inherit(component_carryover, run, component, rank, registration, claim)
+            inherit(component_carryover, run, component, rank, registration, claim, grids)
             if component_carryover
             else None
         )

@@ -30,7 +30,6 @@ from gridlink.cluster.diagnosis.checkpoint_answers import CheckpointAnswers
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.diagnosis.status import progress
 from gridlink.cluster.disk_tests import DiskTests
-from gridlink.cluster.gain_check import GainCheck
 from gridlink.cluster.generations import Generations, awaited
 from gridlink.cluster.guest_starts import GuestStarts
 from gridlink.cluster.membership import TICK, Broker, Membership, beat_seconds, is_full
@@ -84,7 +83,6 @@ class Coordinator:
         self._collector = WaitCollector(self.view, self._brokers, self._registry, card.name)
         self._guests = GuestStarts(self.view, records, self._brokers, self._registry)
         self._changeovers = Changeovers(self.view, self._publish)
-        self._gains = GainCheck(self.view, self._brokers, self._suspend_shards)
         self._slow = SlowMachines(self.view, self._brokers)
         self._generations = Generations(
             env, self.view, self._brokers, self._registry, self._publish
@@ -565,8 +563,7 @@ class Coordinator:
         if self._card.voter and not self._stopping.request:
             self._voters.review()
         if not self._generations.gathering():
-            if not (self._apart and self._gains.holds_the_job(waited)):
-                self._review_shards(waited)
+            self._review_shards(waited)
             self._registry.review()
             self._changeovers.review()
             self._retire_drained()

@@ -82,7 +82,6 @@ class Broker:
     stored: bool = False
     long_turn: float = 0.0
     """It may be silent for twice as long. Its shards would keep any other broker as busy."""
-    gains: dict[str, dict[str, m.UntakenGain]] = field(default_factory=dict)
 
 
 class Membership:
@@ -145,7 +144,6 @@ class Membership:
             if earlier.peer is not peer:
                 earlier.peer.close()
         broker = Broker(card.holder, peer, enlist.disks, enlist.health, self.ticks)
-        broker.gains = enlist.gains
         self.by_peer[peer] = self.by_name[card.name] = broker
         self._unreachable.discard(card.life)
         self.begin_silence(card.life)

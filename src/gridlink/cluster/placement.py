@@ -15,7 +15,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from gridlink.cluster.admission import marked
-from gridlink.cluster.membership import Broker, Membership, is_full, natural_order
+from gridlink.cluster.membership import Membership, is_full, natural_order
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.records import NEVER, UNREAD, DiskState, Holder, Placement, Stamp
 
@@ -93,14 +93,6 @@ class Placer:
             if self._apart(source, partner):
                 return self._next(old, source, partner, start)
         return None
-
-    def disks_to_start_from(self, old: Placement) -> list[Broker] | None:
-        """The broker with the best, if the shard starts from a disk. None while it must wait."""
-        start, sources = self._sources(old)
-        if isinstance(sources, str) or start in ("memory", "empty"):
-            return []
-        brokers = [self._brokers.by_name[holder.name] for holder in sources[:1]]
-        return [broker for broker in brokers if old.shard in broker.disks] if sources else None
 
     def can_leave_source(self, placement: Placement) -> bool:
         """Whether its other holder is fit, and has a fit partner to go on with."""

@@ -33,7 +33,9 @@ def needed_ranks(schedules: list[ShardSchedule]) -> set[int]:
     return {rank for table in tables for ranks in table.needs.values() for rank in ranks}
 
 
-def choose_cut(view: ClusterMetadata, wanted: int | None, lacking: Collection[int]) -> int:
+def choose_cut(
+    view: ClusterMetadata, wanted: int | None, lacking: Collection[int], is_live: bool = True
+) -> int:
     """By default the latest. Some shard is `lacking` those. Raises `ConfigError`."""
     begin, cuts = view.spec.begin, view.cuts()
     kept = [begin, *(cut for cut in cuts if cut not in lacking)]
@@ -45,6 +47,11 @@ def choose_cut(view: ClusterMetadata, wanted: int | None, lacking: Collection[in
         )
     if wanted is None:
         wanted = cuts[-1] if kept == [begin] and cuts else kept[-1]
+    if is_live and wanted in cuts and wanted < (view.spec.edited_at or 0):
+        raise ConfigError(
+            f"The cut at {time_text(wanted)} is from before the run's last edit. Stop the brokers "
+            "with `gridlink down`, and then give `gridlink rewind`."
+        )
     if wanted not in kept:
         raise ConfigError(
             f"The run cannot go back to {time_text(wanted)}. It keeps "

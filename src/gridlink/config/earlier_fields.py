@@ -32,10 +32,7 @@ from gridlink.config.versions import explicit_fields
 from gridlink.errors import ConfigError
 from gridlink.util.wording import shown
 
-LATER = (
-    "once a later frame has been read and no kept cut is that old. Or add the edited input under "
-    "a new name."
-)
+LATER = "once a later frame has been read. Or add the edited input under a new name."
 """When an edit no longer has to suit the fields from before the last one."""
 _UNCONVERTED = Conversion("", 1, 0)
 Corrections = Mapping[str, Method | None]
@@ -59,8 +56,6 @@ class Progress:
 
     unput: Mapping[str, int]
     """For each `component.output`, a time from which neither it nor any model has put a step."""
-    past_restart: set[str]
-    """The outputs that have steps, and the inputs that have reads, which a restart would repeat."""
     reads: Mapping[str, Reads]
     """By `component.input`, if it has begun."""
     cuts: Sequence[int]
@@ -88,7 +83,7 @@ def with_versions(
     parts = new.each_part()
     before, unput = [by_name[part.name] for part in parts], progress.unput_of(old)
     reads = [progress.reads.get(part.key, (old.first,) * 3) for part in before]
-    oldest, unfinished, awaited = (old.window(min(each))[0] for each in zip(*reads, strict=True))
+    oldest, unfinished, awaited = (old.puts_in(min(each))[0] for each in zip(*reads, strict=True))
     refused = {part.key: progress.refused.get(part.key, {}) for part in before}
     dropped = {name: None for each in refused.values() for name in each if not each[name]}
     archived = new.consumer in progress.archivers
@@ -114,14 +109,16 @@ def with_versions(
     while kept and all(map(_is_todays, kept[-1], parts)):
         kept.pop()
     for k, (was, now) in enumerate(zip(before, parts, strict=True)):
-        plain = replace(was.input, first_read=UNSET, versions=UNSET, original=UNSET)
+        marks = dict.fromkeys(("first_read", "versions", "windows", "seams"), UNSET)
+        windows = (each for each in was.input.windows or () if each[2] >= oldest)
         yield (
             now.name,
             replace(
                 now.input,
                 first_read=was.input.first_read,
                 versions=tuple(each[k] for each in kept) or UNSET,
-                original=was.input.original or (plain if kept or plain != now.input else UNSET),
+                original=was.input.original or replace(was.input, **marks),
+                windows=tuple(windows) or UNSET,
             ),
         )
 
@@ -129,20 +126,6 @@ def with_versions(
 def _is_todays(version: Version, part: Coupling) -> bool:
     """A vector that has been gained since holds for saved steps too."""
     return version.fields == explicit_fields(part.input) and {*version.vectors} <= {*part.vectors}
-
-
-def gains_reach_versions(stored: Coupling, gained: Coupling) -> bool:
-    """Whether its versions must be fitted to what it gains, which only an edit does."""
-    fields = stored.input.fields
-    return bool(stored.input.versions) and (
-        {*stored.vectors} != {*gained.vectors}
-        or any(_becomes_a_component(f, stored.output, gained.output) for f in fields.values())
-        or any(
-            field.sent(gained.output).extensive and not field.sent(stored.output).extensive
-            for name, field in fields.items()
-            if "." in name
-        )
-    )
 
 
 def with_scalars(read: InputSpec, stored: OutputSpec, gained: OutputSpec) -> InputSpec:
@@ -271,8 +254,8 @@ def _fitted(
     if awaited and not archived and (missed := lost & new.input.fields.keys()):
         raise ConfigError(
             f'{frames} make "{min(missed)}" of a field that is no longer put, and the next job or '
-            "a rewind would read them. Edit the input now, and the output once no kept cut is "
-            "that old."
+            "a rewind would read them. Edit the input now, and the output once a later frame has "
+            "been read."
         )
     fitted = []
     for version, part in zip(versions, parts, strict=True):

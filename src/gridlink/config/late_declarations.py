@@ -1,4 +1,4 @@
-"""What a stored run may learn about its fields between jobs: `extensive` and `vectors`."""
+"""The edits that hold for saved steps too: a gained `extensive` or `vectors`."""
 
 from collections.abc import Callable, Mapping
 from typing import TypeVar
@@ -6,11 +6,9 @@ from typing import TypeVar
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from gridlink.config.coupling import Coupling
 from gridlink.config.spec import (
     ComponentSpec,
     FieldSpec,
-    GridSource,
     InputSpec,
     OutputSpec,
     RunSpec,
@@ -37,52 +35,9 @@ def with_gains(stored: RunSpec, edited: RunSpec) -> RunSpec:
 
     def component(old: ComponentSpec, new: ComponentSpec) -> ComponentSpec:
         outputs = matched(output, old.outputs, new.outputs)
-        inputs, grids = (
-            matched(read, old.inputs, new.inputs),
-            matched(_settled, old.grids, new.grids),
-        )
-        return replace(old, outputs=outputs, inputs=inputs, grids=grids)
-
-    return replace(stored, components=matched(component, stored.components, edited.components))
-
-
-def without_gains(stored: RunSpec, edited: RunSpec) -> RunSpec:
-    """The stored run, without the `extensive` and `vectors` that the edited one no longer has."""
-
-    def field(old: FieldSpec, new: FieldSpec) -> FieldSpec:
-        return old if old.extensive == new.extensive else replace(old, extensive=UNSET)
-
-    def output(old: OutputSpec, new: OutputSpec) -> OutputSpec:
-        vectors = tuple(pair for pair in old.vectors if pair in new.vectors)
-        return replace(old, fields=matched(field, old.fields, new.fields), vectors=vectors)
-
-    def read(old: InputSpec, new: InputSpec) -> InputSpec:
-        kept = tuple(pair for pair in old.gained_vectors or () if pair in new.vectors)
-        return replace(old, gained_vectors=kept or UNSET)
-
-    def component(old: ComponentSpec, new: ComponentSpec) -> ComponentSpec:
-        outputs = matched(output, old.outputs, new.outputs)
         return replace(old, outputs=outputs, inputs=matched(read, old.inputs, new.inputs))
 
     return replace(stored, components=matched(component, stored.components, edited.components))
-
-
-def declarations(coupling: Coupling) -> set[object]:
-    """All that it has of what a run may gain."""
-    fields = coupling.output.fields.items()
-    return {
-        *((name, field.extensive) for name, field in fields if field.extensive is not UNSET),
-        *(("put", pair) for pair in coupling.output.vectors),
-        *(("read", pair) for pair in coupling.input.gained_vectors or ()),
-    }
-
-
-def _settled(old: GridSource, new: GridSource) -> GridSource:
-    """With the options that settle what was once guessed. `join` still requires the same cells."""
-    options = {k: v for k, v in new.options.items() if k in ("location", "format")} | old.options
-    if options.get("angle") is True and "angle" not in new.options:
-        del options["angle"]
-    return replace(old, options=options)
 
 
 def with_stored_vectors(edited: RunSpec, stored: RunSpec) -> RunSpec:

@@ -180,9 +180,10 @@ class LocalLauncher(Launcher):
         brokers: int | None = None,
         simulate_machines: bool = False,
         redecompose: bool = False,
+        remask: bool = False,
     ) -> None:
         super().__init__(run, folder)
-        self._options = brokers, simulate_machines, redecompose
+        self._options = brokers, simulate_machines, redecompose, remask
         self._deaths: list[RestartLimiter] = []
         self._brokers: dict[str, psutil.Process] = {}
 

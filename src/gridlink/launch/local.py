@@ -48,14 +48,15 @@ def up(
     brokers: int | None = None,
     simulate_machines: bool = False,
     redecompose: bool = False,
+    remask: bool = False,
 ) -> None:
     """Start the brokers that are missing, and return when all serve.
 
     `brokers` is 3 by default, or as many as the folder had.
     """
     with locks.turn(folder) as turn:
-        _local_brokers(run, folder, brokers, simulate_machines)  # An edit cannot be undone.
-        carry_over(run, folder, redecompose)
+        _local_brokers(run, folder, brokers, simulate_machines)  # It refuses before any edit.
+        carry_over(run, folder, redecompose, remask)
         manifest = local_manifest(run, folder, brokers, simulate_machines)
         begin_job(folder, manifest)
         running = locks.running(folder)

@@ -35,14 +35,6 @@ def in_words(keys: Collection[str]) -> list[str]:
     return [f"the map file of {key} has other contents" for key in keys]
 
 
-def refuse_if_repeated(keys: Collection[str], past_restart: Collection[str]) -> None:
-    if repeated := [key for key in keys if key in past_restart]:
-        raise ConfigError(
-            f"{in_words(repeated)[0]}, which would change reads past its restart_time. Put the old "
-            "file back until a job has ended at a checkpoint, or use `gridlink rewind`."
-        )
-
-
 def record(run: RunSpec, folder: RunFolder) -> None:
     old = _recorded(folder)
     if (new := _present(run, old)) != old:

@@ -9,44 +9,49 @@ from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.spec import ReadField, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
-from gridlink.launch.edits.draft import prepare
-from gridlink.launch.edits.handover import gains_are_an_edit, refuse_earlier_carryovers
+from gridlink.launch.edits.draft import Joins
+from gridlink.launch.edits.earlier_states import to_edit
+from gridlink.launch.edits.handover import edit_of, refuse_earlier_carryovers
 from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.launch.resume import resumed, without_lost_gains
+from gridlink.launch.resume import resumed
 from gridlink.wire.folder import RunFolder
 
 
-def preview(run: RunSpec, folder: RunFolder) -> Iterator[str]:
+def preview(run: RunSpec, folder: RunFolder, remask: bool = False) -> Iterator[str]:
     """It changes nothing. Raises `ConfigError` if the job would be refused."""
-    stored = without_lost_gains(run, folder)
+    stored = folder.manifest().run
     yield from refuse_unheeded(run.components, stored.components)
     if folder.store_file.exists():
         refuse_earlier_carryovers(run, folder)
     settings, edits = differences(stored, with_settings(stored, run)), other_edits(stored, run)
-    edits += map_digests.in_words(maps := map_digests.rewritten(run, folder))
+    edits += map_digests.in_words(map_digests.rewritten(run, folder))
+    edits += ["masks may change"] * remask
     if not (settings or edits):
         yield f"The run in {folder.path} goes on unchanged."
     yield from (f"Edit for the next job: {change}." for change in settings + edits)
-    if not (edits or (folder.store_file.exists() and gains_are_an_edit(stored, run, folder))):
+    if not edits:
         return
-    refuse_at_sight(stored, run)
     if not folder.store_file.exists():
         resumed(run, folder)
     if locks.running(folder):
+        refuse_at_sight(stored, run, remask)
         yield "The run is live. Where it stops decides when these take effect, and if they may."
         return
-    stored_run = StoredRun(folder)
-    before = stored_run.view.spec
     try:
-        after = prepare(run, stored_run, None, new_cells=False, maps=maps)
+        source = to_edit(StoredRun(folder))
+        edit = edit_of(run, folder, source, Joins(masks=remask))
     except ConfigError as error:
         raise ConfigError(f"the run in {folder.path} cannot be edited yet: {error}") from None
+    before, after = source.view.spec, edit.run
+    if source.folder is not folder:
+        yield "The run has not moved since its last edit, so this one replaces that."
+    yield from edit.gaps
     if saved := [name for name, spec in before.components.items() if spec.outputs]:
         yield f"The saved steps of {', '.join(saved)} are served once their ranks join again."
     for consumer in after.components:
         olds = inputs_of(before.components, consumer) if consumer in before.components else {}
         for name, new in inputs_of(after.components, consumer).items():
-            if name not in olds:
+            if name not in olds or new.first != olds[name].first:
                 yield f"The first read of {new.key} is at t={new.first}."
             elif new.input.versions and _fields(new) != _fields(olds[name]):
                 first = new.first_from(new.input.versions[-1].until)

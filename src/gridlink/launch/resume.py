@@ -10,12 +10,10 @@ from gridlink.client.joining.mask_gate import lacks_notes, note_unknown
 from gridlink.config.description import differences
 from gridlink.config.edits import other_edits, with_settings
 from gridlink.config.inputs import refuse_unheeded
-from gridlink.config.late_declarations import with_gains, without_gains
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
 from gridlink.launch.edits.handover import (
-    gains_are_an_edit,
     has_store,
     refuse_earlier_carryovers,
 )
@@ -69,9 +67,12 @@ def resumed(run: RunSpec, folder: RunFolder, joins: bool = False) -> RunSpec:
         return run
     if folder.handover_dir.exists():
         raise ConfigError(f"A change was interrupted in {folder.path}. `gridlink up` ends it.")
-    saved = without_lost_gains(run, folder)
+    saved = folder.manifest().run
     maps = map_digests.in_words(map_digests.rewritten(run, folder))
-    if changes := other_edits(saved, run) + maps:
+    changes = other_edits(saved, run) + maps
+    if not (changes or has_store(folder)) and [*saved.components] != [*run.components]:
+        changes = ["its components are in another order"]  # A new machine would deal other ranks.
+    if changes:
         raise ConfigError(
             f"{folder.path} holds a different run: {'; '.join(changes[:5])}. Only `gridlink up` "
             "and `run` make such edits, in a folder that all the machines share. Use a new --dir "
@@ -86,43 +87,14 @@ def resumed(run: RunSpec, folder: RunFolder, joins: bool = False) -> RunSpec:
             f"Brokers are running in {folder.path} with other settings: {'; '.join(changes)}. "
             "Stop them with `gridlink down` first."
         )
-    if not has_store(folder) and with_gains(saved, run) != saved:
-        from gridlink.launch.edits.gains import refuse_unseen
-
-        refuse_unseen(saved, updated)
     map_digests.record(run, folder)
     return updated
-
-
-def without_lost_gains(run: RunSpec, folder: RunFolder) -> RunSpec:
-    """The stored run. One machine cannot see whether a gain suits the reads and the saved steps.
-
-    So the brokers refuse it if it does not, and it must then be possible to take it back. Only a
-    gain over an `unnoted` run may be refused after the shards have taken it.
-    """
-    manifest = folder.manifest()
-    saved, ungained = manifest.run, manifest.unnoted
-    if has_store(folder) or not (lost := other_edits(saved, run)) or locks.running(folder):
-        return saved
-    if not ungained or other_edits(ungained, run):
-        from gridlink.launch.edits.gains import disks_have_more
-
-        ungained = without_gains(saved, run)
-        if other_edits(ungained, run) or disks_have_more(folder, ungained):
-            return saved
-    log.warning("The run takes back what it had gained: %s.", "; ".join(lost))
-    return ungained
 
 
 def refuse_unchecked(run: RunSpec, folder: RunFolder) -> None:
     """For a broker that is started by hand on a whole run's folder, with no `carry_over`."""
     if has_store(folder):
         refuse_earlier_carryovers(run, folder)
-        if gains_are_an_edit(folder.manifest().run, run, folder):
-            raise ConfigError(
-                f"The run in {folder.path} has gained `vectors` or `extensive`, whose weights may "
-                "need steps that were not kept. Only `gridlink up` and `run` can make that edit."
-            )
 
 
 def refuse_memory_only(run: RunSpec) -> None:

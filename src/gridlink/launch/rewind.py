@@ -11,12 +11,12 @@ from gridlink.cluster.rewinding import account, choose_cut, refuse_lost
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.errors import ConfigError
-from gridlink.launch import locks, map_digests
-from gridlink.launch.edits.draft import prepare
-from gridlink.launch.edits.handover import complete
+from gridlink.launch import local, locks, map_digests
+from gridlink.launch.edits.draft import Edit, Joins
+from gridlink.launch.edits.earlier_states import holder_of
+from gridlink.launch.edits.handover import complete, edit_of, hand_over
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
-from gridlink.launch.local import START_TIMEOUT
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.wire.folder import FORMAT, RunFolder
@@ -26,7 +26,11 @@ _WITHOUT_PROCESS = ("absent", "closed", "lost")
 
 def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
     """Gives the cut, and what it means for each component."""
-    folder.manifest()
+    if _needs_a_stop(folder, wanted):
+        local.down(folder)
+        done = rewind(folder, wanted)
+        local.up(folder.manifest().run, folder)
+        return done
     with locks.turn(folder):
         if locks.running(folder):
             return _through_brokers(folder, wanted)
@@ -35,7 +39,10 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
         require_own(folder)
         complete(folder)
         stored_run = StoredRun(folder)
-        cut = choose_cut(stored_run.view, wanted, stored_run.lacking_cuts())
+        cut = _choose(stored_run, wanted)
+        lines = account(stored_run.view, cut)
+        if earlier := holder_of(stored_run, cut):
+            return cut, lines + _edit_again(folder, earlier)
         refuse_lost(stored_run.view, stored_run.lost_shards())
         if (manifest := folder.manifest()).format < FORMAT:  # Its release cannot read the record.
             refuse_half_planned(manifest.run, folder, cut)
@@ -44,7 +51,24 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
         with closing(SqliteStore(folder.store_file)) as store:
             if not store.swap(LEADER, stored_run.ballot, {"run": record}):
                 raise ConfigError(f"A broker is using {folder.store_file}. Stop it first.")
-        return cut, account(stored_run.view, cut)
+        return cut, lines
+
+
+def _choose(stored_run: StoredRun, wanted: int | None) -> int:
+    earlier = {cut for each in stored_run.view.spec.earlier or () for cut in each.cuts}
+    return choose_cut(stored_run.view, wanted, stored_run.lacking_cuts() - earlier, is_live=False)
+
+
+def _edit_again(folder: RunFolder, earlier: StoredRun) -> list[str]:
+    """At a cut from before the last edit. Gives what there is to say of that."""
+    try:
+        edit = edit_of(folder.manifest().run, folder, earlier, Joins())
+    except ConfigError as error:
+        map_digests.copy(earlier.folder, folder)
+        hand_over(folder, earlier, Edit(earlier.view.spec, earlier, Joins()))
+        return [f"The run has its earlier run file again, since here {error}"]
+    hand_over(folder, earlier, edit)
+    return edit.gaps
 
 
 def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
@@ -64,15 +88,16 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
         _require_store(parent)
         parent.identify()  # It refuses a disk of another run.
         stored_run = StoredRun(parent)
-        cut = choose_cut(stored_run.view, wanted, stored_run.lacking_cuts())
+        cut = _choose(stored_run, wanted)
         lines = account(stored_run.view, cut)
-        run = stored_run.view.spec
-        stored_run.rewind(cut)
+        if not (earlier := holder_of(stored_run, cut)):
+            stored_run.rewind(cut)
+        source = earlier or stored_run
         try:
             shutil.rmtree(draft.path, ignore_errors=True)
-            run = prepare(run, stored_run, draft, new_cells=False)
+            run = Edit(source.view.spec, source, Joins()).write(draft, keeps_earlier=False)
             draft.create(replace(manifest, run=run, seeds=[]))
-            map_digests.copy(parent, draft)
+            map_digests.copy(source.folder, draft)
             for note in parent.path.glob("*.origin"):  # A stand-in's time 0.
                 write_whole(draft.path / note.name, note.read_bytes(), 0o666)
             draft.stopped_file.touch()
@@ -85,16 +110,31 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
     return cut, lines
 
 
+def _needs_a_stop(folder: RunFolder, wanted: int | None) -> bool:
+    """Whether this machine's brokers are running, and the cut is from before their run's edit."""
+    manifest = folder.manifest()
+    if not (manifest.run.edited_at and manifest.local and locks.running(folder)):
+        return False
+    _refuse_live_ranks(folder)
+    view = admin.browse(folder, local.START_TIMEOUT)
+    cut = view.last_cut() if wanted is None else wanted
+    return cut in view.cuts() and cut < (view.spec.edited_at or 0)
+
+
 def _through_brokers(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
+    _refuse_live_ranks(folder)
+    cut, before = admin.rewind(folder, wanted)
+    return cut, account(before, cut)
+
+
+def _refuse_live_ranks(folder: RunFolder) -> None:
     """Guests do not keep a run from being rewound."""
     run = folder.manifest().run
-    ranks = admin.status(folder, START_TIMEOUT + run.lost).ranks
+    ranks = admin.status(folder, local.START_TIMEOUT + run.lost).ranks
     live = [r for r in ranks if r.component in run.components and r.state not in _WITHOUT_PROCESS]
     if live or locks.supervised(folder):
         who = f"{live[0].component} rank {live[0].rank}" if live else "Its supervisor"
         raise ConfigError(f"{who} is running. Stop the run first, with `gridlink down`.")
-    cut, before = admin.rewind(folder, wanted)
-    return cut, account(before, cut)
 
 
 def _require_store(folder: RunFolder) -> None:

@@ -1,7 +1,7 @@
 """Pieces and totals for one rank, cut from those of the ranks that had its cells before.
 
-A total cannot be unfolded. So where an old rank had folded further than the step from which the
-run goes on, its total is kept as a *graft*: a total with one more plane, which flags its rows. When
+A total cannot be unfolded. So where an earlier release edited a run whose ranks were not level, the
+total of one that was ahead is a *graft*: a total with one more plane, which flags its rows. When
 the new rank's fold reaches that step, those rows are taken from the graft.
 """
 
@@ -76,13 +76,6 @@ def piece_planes(output: OutputSpec) -> list[tuple[str, int]]:
 def _places(wanted: Sequence[Hashable], among: Sequence[Hashable]) -> list[int | None]:
     known = {name: place for place, name in enumerate(among)}
     return [known.get(name) for name in wanted]
-
-
-def as_graft(coupling: Coupling, through: int, total: Buffer) -> Buffer:
-    planes = columns(total)
-    flags = Column(np.ones(len(planes[0].values)), None)
-    steps, kinds = coupling.steps_through(through), [*masks_of(total), 0]
-    return assemble([*planes, flags], steps, mask_width=8, kinds=kinds)
 
 
 def fold_grafting(

@@ -52,14 +52,6 @@ class KeptFeed(Struct):
         """Whole or part-filled."""
         return [*self.reads, *(coupling.round_up(put + coupling.input.lag) for put in self.totals)]
 
-    def release(self, floor: int, first_put: int) -> None:
-        """Keep only the reads from `floor`, whose window begins at `first_put`."""
-        if floor > self.floor:
-            self.floor = floor
-            self.reads = {time: view for time, view in self.reads.items() if time >= floor}
-            self.totals = {time: view for time, view in self.totals.items() if time >= first_put}
-            self.grafts = {time: view for time, view in self.grafts.items() if time >= first_put}
-
     def reach_back(self, coupling: Coupling, floor: int, unput: int) -> None:
         """Name the released reads from `floor` too. A new rank gives them only invalid cells."""
         if floor >= self.floor:
@@ -144,6 +136,8 @@ class ComponentCarryover(Struct):
     """
     remasks: bool = False
     """Whether its ranks may join with other masks."""
+    fixed_masks: dict[str, tuple[str, bool]] = {}
+    """By grid, why its mask must stay nonetheless, and whether a rewind ends that."""
 
     def has_output(self, component: str, name: str, output: OutputSpec) -> bool:
         if self.origins is not None:

@@ -62,6 +62,7 @@ def archive(
         grid = grids[coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
         target = Target(coupling, source() if grid in defaults else grid, source)
+        handle.note_remasking(consumer.name, coupling.input.grid, target.grid)
         places[name] = Place(handle, target, consumer.share(grid), out, monthly, format)
     ranks = Ranks(consumer, out / HIDDEN / "positions")
     with handle.as_archiver(), consumer.joined(grids, leave_on=KeyboardInterrupt) as link:

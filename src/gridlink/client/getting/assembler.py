@@ -167,7 +167,7 @@ class FrameAssembler:
         }
         self.frame_bytes = sum(prod(shape) * kind.itemsize for shape, kind in self._forms.values())
         self._no_fields: dict[str, Any] = dict.fromkeys(coupling.input.fields)
-        self._window = coupling.window
+        self._window = coupling.puts_in if coupling.input.windows else coupling.window
         first, *others = self._field_groups
         self._whole_fraction = partial(first.fraction, None)
         self._plain = None if others or first.summing else first
@@ -227,6 +227,6 @@ class FrameAssembler:
         for assembler, inbox in () if plain else zip(assemblers, inboxes, strict=True):
             if assembler.conversion:
                 assembler.fill(layout, inbox, fields)
-        frame = Frame(t, self._coupling.window(t), fields, fraction, budgets, self._specs)
+        frame = Frame(t, self._window(t), fields, fraction, budgets, self._specs)
         frame._counted = shares
         return frame

@@ -169,7 +169,7 @@ class Merger:
         parts: dict[str, Callable[[str], Floats]] = {
             part: partial(_share, blends, k) for k, part in enumerate(self._coupling.merge.parts)
         }
-        window = self._coupling.window(time)
+        window = self._coupling.puts_in(time)
         return Frame(time, window, fields, partial(_share, blends, None), None, self._specs, parts)
 
     def _block(self, part: PartAssembler, names: list[str]) -> Buffer:

@@ -65,7 +65,7 @@ def inherit(
     """
     heir = _Heir(place, run, component, rank, registration)
     for grid in registration.grids.keys() & heir.carried.digests.keys():
-        heir.check(grid)
+        heir.check(grid, history)
     heir.add_seams(grids)
     streams = {name: heir.stream(name, history) for name in run.components[component].outputs}
     encoded = codec.encode(registration)
@@ -103,7 +103,7 @@ class _Heir:
             raise unreadable(file, "it is another rank's, or from another job")
         return _OldRank(old.streams, cells, old.ahead)
 
-    def check(self, grid: str) -> None:
+    def check(self, grid: str, history: Callable[[], int]) -> None:
         """Raises `ConfigError` unless the run had this grid, with this mask or one that may go."""
         carried, share = self.carried, self.registration.grids[grid]
         cells, owners = share.cells, carried.owners_of(grid)
@@ -120,13 +120,22 @@ class _Heir:
                 f"cell {strange[0]} of {grid_label(grid)} belonged to no rank before the "
                 "last edit, so no steps were kept for it. Leave it out, or add --remask."
             )
+        obstacle, until_a_rewind = carried.fixed_masks.get(grid, ("", False))
+        if until_a_rewind and history() > carried.standing.history:
+            obstacle = ""
+        if obstacle:
+            changed = ConfigError(f"the mask of {grid_label(grid)} cannot change yet: {obstacle}")
+            if share.digest != carried.digests[grid]:
+                raise changed
         if is_known and not share.partial:  # A partial grid's digest is of its shape alone.
             return
         own = np.zeros(len(cells), bool)  # A halo may always have differed from its owner's cells.
         own[share.places.ravel()[slice(None) if share.halo is None else ~share.halo]] = True
         for owner in np.unique(owners[own & (owners >= 0)]).tolist():
             old = self._old(owner).registration.grids[grid].cells
-            if not _are_alike(cells.take(own & (owners == owner)), old, carried.remasks):
+            if not _are_alike(
+                cells.take(own & (owners == owner)), old, carried.remasks and not obstacle
+            ):
                 had = self._old(self._rank).registration if self._rank in carried.files else None
                 if not (share.partial and had and _keeps_its_cells(had.grids, {grid: share})):
                     raise changed
@@ -135,9 +144,9 @@ class _Heir:
         origins = self.carried.origins or {}
         for grid, owners in sorted(self._owners.items()):
             feeds = [
-                SeamFeed(self._were[key], self._wired[key], feed, origins.get(key, {}))
+                SeamFeed(self._were[key], self._wired[key], stream.next, origins.get(key, {}))
                 for stream in self.carried.streams.values()
-                for key, feed in stream.feeds.items()
+                for key in stream.feeds
                 if key in self._wired
                 if self._wired[key].input.seams and self._wired[key].output.grid == grid
             ]

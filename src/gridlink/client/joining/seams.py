@@ -16,7 +16,6 @@ from gridlink.grids.arrays import Ints
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.plan.registration import Registration, grid_label
-from gridlink.wire.carryover import KeptFeed
 
 
 class SeamFeed(NamedTuple):
@@ -24,7 +23,7 @@ class SeamFeed(NamedTuple):
 
     was: Coupling
     now: Coupling
-    kept: KeptFeed
+    unput: int
     origins: Mapping[int, int]
 
 
@@ -63,12 +62,12 @@ def _cells_by_seam(
     feed: SeamFeed, own: Registration, olds: Collection[Registration]
 ) -> Iterator[Ints]:
     """Those of these ranks that are unmasked at any put of each seam."""
-    was, now, kept, origins = feed
+    was, now, unput, origins = feed
     grid = now.output.grid
     for end in now.input.seams or ():
         read = end - now.input.every
         seam = was.seam_of(origins.get(read, read))
-        parts = [own.rows(grid, False)[: 0 if read in kept.reads else None]]
+        parts = [own.rows(grid, False)[: 0 if now.window(read)[1] < unput else None]]
         for old in olds:
             rows = old.rows(grid, bool(seam))
             parts.append(rows[(old.seams or {})[was.key][seam - 1]] if seam else rows)

@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import cache, partial
-from typing import NamedTuple
 
 from gridlink.client import admin
 from gridlink.cluster.metadata import ClusterMetadata
@@ -120,30 +119,6 @@ def carried_spec(folder: RunFolder, component: str) -> ComponentSpec | None:
     return before.get(component)
 
 
-class CarriedSteps(NamedTuple):
-    unput: dict[str, int]
-    """By output, the next put."""
-    unread: dict[str, list[int]]
-    """By input, the next reads of its ranks. The first is that of the slowest with sources."""
-    whole_from: dict[str, int]
-    """By the key of each input that it feeds, the first read that is kept for all its cells."""
-    cut: int | None = None
-    """To which a rewind has since gone back. The rest is as it was before that."""
-
-
-def carried_steps(folder: RunFolder, component: str) -> CarriedSteps:
-    """Empty unless the component has a carryover."""
-    steps = CarriedSteps({}, {}, {})
-    if not (file := folder.inheritance_dir / component / COMPONENT_FILE).exists():
-        return steps
-    carried = load(file, ComponentCarryover)
-    if cuts := _view(folder).run.rewinds[carried.standing.history :]:
-        steps = steps._replace(cut=min(cuts))
-    for cursors in (carried.standing.cursors, *(own.cursors for own in carried.own.values())):
-        for name, (_, unread, _) in cursors.items():
-            steps.unread.setdefault(name, []).append(unread)
-    for name, stream in carried.streams.items():
-        steps.unput[name] = stream.next
-        for key, feed in stream.feeds.items():
-            steps.whole_from[key] = max(feed.floor, feed.whole_from)
-    return steps
+def may_remask(folder: RunFolder, component: str) -> bool:
+    carried = folder.inheritance_dir / component / COMPONENT_FILE
+    return carried.exists() and load(carried, ComponentCarryover).remasks

@@ -1,1 +1,1 @@
-"""Reading a stopped run, and carrying it over to other ranks, cells or an edited run file."""
+"""Reading a stopped run, and carrying it over to an edited run file, or other cells or masks."""

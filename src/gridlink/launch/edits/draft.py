@@ -2,250 +2,193 @@
 
 from collections.abc import Collection
 from contextlib import closing
+from typing import NamedTuple
 
 import msgspec
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from gridlink.cluster.rank_registry import Ranks
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
-from gridlink.config.coupling import couplings
-from gridlink.config.cuts import own_program
-from gridlink.config.edits import changes_values, edited, needs_more, with_settings
-from gridlink.config.spec import RunSpec
-from gridlink.launch import map_digests
-from gridlink.launch.edits import last_edit, plans, refusals
-from gridlink.launch.edits.carryover import (
-    carry_over_component,
-    fill_unread_cuts,
-    has_halo_owners,
-    has_refused_cells,
-    refuse_uneven_puts,
-)
-from gridlink.launch.edits.gained_sources import keep_their_reads
-from gridlink.launch.edits.gains import refuse_within_a_read
-from gridlink.launch.edits.positions import Reading, reading
-from gridlink.launch.edits.progress import (
-    goes_on,
-    goes_on_together,
-    is_archiver,
-    next_puts,
-    progress,
-    restart_time,
-)
+from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.edits import edited, needs_more, with_inputs, with_settings
+from gridlink.config.late_declarations import with_gains
+from gridlink.config.spec import EarlierState, InputSpec, RunSpec
+from gridlink.launch.edits import kept_reads, last_edit, plans
+from gridlink.launch.edits.carryover import carry_over_component
+from gridlink.launch.edits.level import Level
+from gridlink.launch.edits.progress import next_put, progress
+from gridlink.launch.edits.retiming import Retiming
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade import earlier_carryovers
+from gridlink.plan.vectors_and_totals import plan_name
 from gridlink.util.durable import sync_folder
-from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, save
+from gridlink.wire.carryover import COMPONENT_FILE, KeptFeed, save
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import ComponentRecord, Placement, RunRecord
 
-_CORRECTION = (
-    "any edit corrects the weights of an earlier release, as a gained `vectors` or `extensive` "
-    "does, and that"
-)
-_GAIN = "a gained `vectors` or `extensive` gives it new weights, and that"
+
+class Joins(NamedTuple):
+    """What ranks may change when they next join."""
+
+    cells: bool = False
+    masks: bool = False
+    wider_stand_ins: bool = False
 
 
-def prepare(
-    run: RunSpec,
-    stored_run: StoredRun,
-    draft: RunFolder | None,
-    new_cells: bool,
-    maps: Collection[str] = (),
-) -> RunSpec:
-    """Gives the run to store, which says when its edits take effect. `maps` are rewritten.
+class Edit:
+    """It raises `ConfigError` if it cannot be made, and until `write` it changes no file."""
 
-    Raises `ConfigError`. With no `draft` it writes nothing, and refuses just the same.
-    """
-    stored_run.open_states()
-    refusals.refuse_past_the_cut(stored_run, run)
-    change = _Change(run, stored_run, new_cells, maps)
-    if draft:
-        draft.inheritance_dir.mkdir(parents=True, mode=0o700)
-    carried = change.carryovers(draft)
-    if run.recovers_together:
-        refusals.refuse_without_a_cut(stored_run, change.run, change.components(carried))
-    if not draft:
-        return change.run
-    digests = {
-        name: save(draft.inheritance_dir / name / COMPONENT_FILE, each).hex()
-        for name, each in carried.items()
-    }
-    sync_folder(draft.inheritance_dir)
-    run = replace(change.run, edits=(stored_run.view.spec.edits or 0) + 1, carryovers=digests)
-    records = change.records(carried) | {last_edit.KEY: run}
-    with closing(SqliteStore(draft.store_file)) as store:
-        store.swap(LEADER, None, {key: msgspec.msgpack.encode(r) for key, r in records.items()})
-    return run
-
-
-class _Change:
     def __init__(
-        self, run: RunSpec, stored_run: StoredRun, new_cells: bool, maps: Collection[str]
+        self, run: RunSpec, stored_run: StoredRun, joins: Joins, maps: Collection[str] = ()
     ) -> None:
-        view = stored_run.view
-        self._stored_run, self._view = stored_run, view
-        view.couplings = {k: c for k, c in view.couplings.items() if not view.is_guest(c.consumer)}
-        self._lacking = stored_run.lacking_cuts()
-        reached = progress(stored_run, run)
-        self._archivers = reached.archivers
-        self._known = [name for name in run.components if name in view.spec.components]
-        self._goes_on = {name: goes_on(stored_run, run, name) for name in self._known}
-        map_digests.refuse_if_repeated(maps, reached.past_restart)
-        self.run = run = edited(view.spec, run, reached)
-        refusals.refuse_lost_checkpoints(stored_run, run, reached)
-        refusals.refuse_untraced(stored_run, run)
-        refusals.refuse_unknown_loss(stored_run, run)
-        before, staying = with_settings(view.spec, run), couplings(run.components)
-        view.couplings = {key: each for key, each in view.couplings.items() if key in staying}
-        self._gained = {
-            name: restart_time(stored_run, run, name)
-            for name, spec in run.components.items()
-            if spec.checkpoint_every
-            and not (name in self._known and view.specs[name].checkpoint_every)
+        """`maps` are the inputs whose map files were rewritten."""
+        stored_run.open_states()
+        self._stored_run, self._joins, self._maps = stored_run, joins, maps
+        self._view = view = stored_run.view
+        self._cuts = sorted({*view.cuts()} - stored_run.lacking_cuts())
+        self._level = level = Level(stored_run, run, same_cells=not joins.cells)
+        self._retiming = Retiming(level, edited(view.spec, run, progress(level)))
+        self.gaps, wired = self._retiming.gaps, couplings(self._retiming.run.components)
+        self._unedited = couplings(with_gains(with_settings(view.spec, run), run).components)
+        self._feeds = {
+            key: self._kept(old, wired[key])
+            for key, old in level.inputs.items()
+            if key in wired and self._retiming.origins.get(key, True)
         }
-        """Where each component that begins to take checkpoints goes on from."""
-        self._same_ranks = {
-            n for n in self._known if run.components[n].ranks == view.specs[n].ranks
-        }
-        same_cells = self._same_ranks & reached.archivers if new_cells else self._same_ranks
-        self._in_place = in_place = not new_cells and len(same_cells) == len(self._known)
-        self._wired = {key: staying[key] for key in view.couplings}
-        self._needing_more: list[str] = []
-        unedited = couplings(before.components)
-        for old in view.couplings.values():
-            earlier_carryovers.note_filled_in(stored_run, old)
-            fill_unread_cuts(stored_run, old)
-        reweighted = {
-            key
-            for key, old in view.couplings.items()
-            if plans.changes_weights(stored_run, old, unedited[key].input.weights)
-        }
-        self._corrected = {
-            key: _CORRECTION if key in reweighted else _GAIN
-            for key, old in view.couplings.items()
-            if plans.lack_producers(stored_run, old, unedited[key], staying[key])
-        }
-        maps = {*maps, *self._corrected}
-        self._readings: dict[str, Reading] = {}
-        for key, old in view.couplings.items():
-            new, consumer = staying[key], old.consumer
-            earlier_carryovers.refuse_other_cells(stored_run, old, [unedited[key], new])
-            refuse_within_a_read(stored_run, run, old, unedited[key])
-            if not new_cells:
-                plans.refuse_unplannable(stored_run, old, new)
-            if key in reweighted:
-                refusals.refuse_half_made_read(stored_run, old, archived=False)
-                refusals.refuse_corrected_replay(old, run, reached)
-            if key in maps or changes_values(before, run, new):
-                archived = consumer in reached.archivers
-                refusals.refuse_half_made_read(stored_run, old, archived)
-            if key in maps or needs_more(before.components[consumer].inputs[old.name], new.input):
-                refusals.recall_cut(stored_run, old)
-                self._needing_more.append(key)
-            gained = self._gained.get(consumer)
-            refusals.refuse_other_rewind(stored_run, old, new, gained)
-            self._readings[key] = reading(stored_run, old, gained, consumer in same_cells, in_place)
+        self.run = with_inputs(
+            self._retiming.run, lambda c, name, read: self._with_seams(wired[f"{c}.{name}"], read)
+        )
+        """It says when each of its edits takes effect."""
 
-    def carryovers(self, draft: RunFolder | None) -> dict[str, ComponentCarryover]:
-        stored_run, view, carried = self._stored_run, self._view, {}
-        for name in self._known:
-            inexact = self.run.components[name].replay == "rewind" and name not in self._gained
-            place = draft.inheritance_dir / name if draft else None
-            if found := carry_over_component(stored_run, name, self._readings, inexact, place):
-                gains, together = name in self._gained, goes_on_together(stored_run, self.run, name)
-                refusals.refuse_uneven(name, found, name in self._same_ranks, gains or together)
-                if together:  # A rank that read on from its own place could not put.
-                    if self._in_place and not gains:
-                        refusals.refuse_repeated_reads(stored_run, name, found)
-                    found = replace(found, own={})
-                refusals.refuse_uncompared(name, found, self.run, view.run.history)
-                carried[name] = replace(found, goes_on=self._goes_on[name])
-            self._refuse_setback(name)
-        for old in view.couplings.values():
-            if producer := carried.get(old.producer):
-                earlier_carryovers.note_lacking(stored_run, old, producer)
-        for key in self._needing_more:
-            old, new = view.couplings[key], self._wired[key]
-            if producer := carried.get(new.producer):
-                start = self._restart(new.consumer) if new.checkpoint_every else None
-                what = self._corrected.get(key, "this edit")
-                refusals.keep_whole_reads(stored_run, old, new, producer, start, what)
-        for key, new in self._wired.items():
-            if new.consumer not in self._archivers:  # They go on from what is kept.
-                restart = self._restart(new.consumer)
-                keep_their_reads(stored_run, view.couplings[key], new, carried, restart)
-        return carried
+    def _kept(self, old: Coupling, new: Coupling) -> KeptFeed:
+        stored_run, unedited = self._stored_run, self._unedited[old.key]
+        earlier_carryovers.note_filled_in(stored_run, old)
+        earlier_carryovers.refuse_other_cells(stored_run, old, [unedited, new])
+        if not (self._joins.cells or self._joins.masks):
+            plans.refuse_unplannable(stored_run, old, new)
+        reweighted = (
+            old.key in self._maps
+            or needs_more(unedited.input, new.input)
+            or plan_name(old) != plan_name(new)
+            or plans.goes_by_one(stored_run, old)
+        )
+        return kept_reads.kept_feed(self._level, old, new, reweighted)
 
-    def _refuse_setback(self, name: str) -> None:
-        """Of an output that stays, even if nobody reads it. A stand-in can go on from any step."""
-        spec = self.run.components[name]
-        is_timeless = own_program(spec) or self._view.components[name].timeless
-        if not (is_timeless or has_refused_cells(self._stored_run, name)):
-            for output, nexts in next_puts(self._stored_run, name).items():
-                if output in spec.outputs:
-                    refuse_uneven_puts(self._stored_run, name, output, nexts)
+    def _with_seams(self, new: Coupling, read: InputSpec) -> InputSpec:
+        level, joins = self._level, self._joins
+        if (feed := self._feeds.get(new.key)) is None:
+            return read
+        # A stand-in's wider mask holds for its saved steps too, if those suffice for every rank.
+        idle = (at[1] for at in level.idle.get(new.key, {}).values())
+        suffices = max(feed.floor, feed.whole_from) <= min([level.reads[new.key].next, *idle])
+        may_widen = joins.wider_stand_ins or level.is_timeless(new.producer)
+        remasks = joins.masks or (may_widen and not suffices)
+        seams = kept_reads.seams(level, new, feed, self._retiming.origins.get(new.key), remasks)
+        return replace(read, seams=tuple(seams) or UNSET)
 
-    def _restart(self, name: str) -> int:
-        return self._gained.get(name, self._view.components[name].checkpoint)
+    def write(self, draft: RunFolder, keeps_earlier: bool = True) -> RunSpec:
+        """Gives the run to store. Unless it `keeps_earlier` states, it has no earlier cuts."""
+        level, stored, wired = self._level, self._view.spec, couplings(self.run.components)
+        draft.inheritance_dir.mkdir(parents=True, mode=0o700)
+        digests = {}
+        for name, spec in self.run.components.items():
+            has_begun = any(next_put(level, name, n) > o.first for n, o in spec.outputs.items())
+            if has_begun or (name in level.known and self._stored_run.ranks(name)):
+                place = draft.inheritance_dir / name
+                left = carry_over_component(level, self._retiming, name, self._feeds, wired, place)
+                left = replace(left, remasks=self._joins.masks, fixed_masks=self._fixed_masks(name))
+                digests[name] = save(place / COMPONENT_FILE, left).hex()
+        sync_folder(draft.inheritance_dir)
+        edits, kept = self._stored_run.edits + 1, self._view.cuts()
+        states = [each for each in stored.earlier or () if {*each.cuts} & {*kept}]
+        own = tuple(cut for cut in self._cuts if cut >= (stored.edited_at or 0))
+        run = replace(
+            self.run,
+            edits=edits,
+            carryovers=digests,
+            edited_at=level.time,
+            earlier=(*states, EarlierState(stored.edits or 0, own)) if keeps_earlier else UNSET,
+            remasked=edits if self._joins.masks else stored.remasked,
+        )
+        records = self._records(run) | {last_edit.KEY: run}
+        with closing(SqliteStore(draft.store_file)) as store:
+            store.swap(LEADER, None, {k: msgspec.msgpack.encode(r) for k, r in records.items()})
+        return run
 
-    def records(self, carried: dict[str, ComponentCarryover]) -> dict[str, object]:
+    def _fixed_masks(self, component: str) -> dict[str, tuple[str, bool]]:
+        """Only its `join` shows whether a component has another mask."""
+        level, found = self._level, dict[str, tuple[str, bool]]()
+        for key, old in level.inputs.items():
+            reads, feed = level.reads[key], self._feeds.get(key)
+            if old.consumer == component and feed and feed.whole_from > reads.unfinished:
+                found[old.input.grid] = (
+                    f"the saved steps of {key} have only the cells that it needed. First read "
+                    "those with the same mask.",
+                    False,
+                )
+            unread = max([reads.next, *(at[1] for at in level.idle.get(key, {}).values())])
+            unput = level.puts[old.producer][old.input.output]
+            if old.producer == component and unread > old.first_forgotten(unput):
+                found[old.output.grid] = (
+                    f"a rank that had no sources has made reads of {key} that are yet to be put. "
+                    "Go back before those with `gridlink rewind`.",
+                    old.output.grid not in found or found[old.output.grid][1],
+                )
+        return found
+
+    def _records(self, run: RunSpec) -> dict[str, object]:
         """Generations, epochs and lives go on counting, so that old ranks are still turned away."""
         stored_run, view = self._stored_run, self._view
         generation, rewinds = view.run.generation + 1, view.run.rewinds
         records: dict[str, object] = {
             "run": RunRecord(generation=generation, fence=generation, rewinds=rewinds)
         }
-        for shard, old in view.placements.items():
-            records[f"placement/{shard}"] = Placement(
-                shard=shard, generation=generation, epoch=old.epoch
-            )
-        for name, record in self.components(carried).items():
-            records[f"component/{name}"] = record
-            ranks = self.run.components[name].ranks
-            lives = [stored_run.last_life + 2] * ranks
-            records[f"ranks/{name}"] = Ranks([""] * ranks, lives, history=len(rewinds))
+        for shard, epoch in stored_run.epochs.items():
+            placement = Placement(shard=shard, generation=generation, epoch=epoch)
+            records[f"placement/{shard}"] = placement
+        earlier = {cut for each in run.earlier or () for cut in each.cuts}
+        for name, spec in run.components.items():
+            record = self._record(name)
+            cuts = tuple(t for t in record.cuts if t >= self._level.time or t in earlier)
+            records[f"component/{name}"] = replace(record, checkpoints=cuts)
+            lives = [stored_run.last_life + 2] * spec.ranks
+            records[f"ranks/{name}"] = Ranks([""] * spec.ranks, lives, history=len(rewinds))
         return records
 
-    def components(self, carried: dict[str, ComponentCarryover]) -> dict[str, ComponentRecord]:
-        """Without the cuts from which the edited run could not go on."""
-        records = {name: self._record(name) for name in self.run.components}
-        times = {cut for record in records.values() for cut in record.cuts}
-        lacking = set(self._lacking)
-        for name, each in carried.items():
-            lacking |= refusals.lacking_cuts(self._stored_run, name, each, self._wired, times)
-        return {
-            name: replace(record, checkpoints=tuple(t for t in record.cuts if t not in lacking))
-            for name, record in records.items()
-        }
-
     def _record(self, name: str) -> ComponentRecord:
-        """A consumer that begins to take checkpoints shares the cuts that it can go on from."""
-        view, spec = self._view, self.run.components[name]
-        known = name in self._known
+        """A component that begins to take checkpoints shares the cuts that it can go on from."""
+        view, level, spec = self._view, self._level, self.run.components[name]
+        known = name in level.known
         old = view.components[name] if known else ComponentRecord(checkpoint=self.run.begin)
-        time, cuts = self._gained.get(name, old.checkpoint), old.cuts
-        if name in self._gained:
-            restarts = spec.outputs and not old.timeless
-            cuts = tuple(sorted({*old.cuts, time}) if restarts else view.cuts())
-        inputs = (each for each in view.couplings.values() if each.consumer == name)
+        time, cuts = old.checkpoint if known or not spec.outputs else level.time, old.cuts
+        inputs = [each for each in couplings(self.run.components).values() if each.consumer == name]
+        if spec.checkpoint_every and not (known and view.specs[name].checkpoint_every):
+            time = level.goes_on.get(name, level.time)
+            if not spec.outputs:
+                firsts = [each.first for each in inputs if each.key not in level.inputs]
+                time = min(firsts + [time] * (len(firsts) < len(inputs)), default=time)
+            has_state = known and spec.outputs and not old.timeless
+            cuts = tuple(sorted({*(old.cuts if has_state else view.cuts()), time}))
+        kept = {each.name: self._feeds[each.key] for each in inputs if each.key in self._feeds}
+        same_ranks = known and spec.ranks == view.specs[name].ranks
         detaching = old.detaching if old.detached else {}
-        if detaching and name not in self._same_ranks:
+        if detaching and not same_ranks:
             last = max(detaching.values(), key=lambda each: each.last_read)
             detaching = dict.fromkeys(range(spec.ranks), last)
         return ComponentRecord(
             checkpoint=time,
             inherited=time,
             checkpoints=cuts,
-            whole_from={each.name: self._readings[each.key].whole_from for each in inputs},
+            whole_from={input: feed.floor for input, feed in kept.items()},
             detached=old.detached,
-            detached_ranks=old.detached_ranks if name in self._same_ranks else frozenset(),
+            detached_ranks=old.detached_ranks if same_ranks else frozenset(),
             detaching=detaching,
             timeless=old.timeless,
             eastward=old.eastward,
-            had_halo_owners=not known or has_halo_owners(self._stored_run, name),
-            archives=old.archives and is_archiver(self._stored_run, self.run, name),
+            had_halo_owners=not known or self._stored_run.has_halo_owners(name),
+            archives=old.archives and name in level.archivers,
             history=view.run.history,
             excused=plans.excused(self._stored_run, self.run, name) if known else {},
         )

@@ -1,4 +1,4 @@
-"""Carries a stopped run over to other ranks or cells, or to an edited run file.
+"""Carries a stopped run over to other cells or masks, or to an edited run file.
 
 The carryovers, a fresh store and the new manifest are first made in a draft, and renaming that
 commits the change. What follows can be repeated, and the next start repeats it if need be. A branch
@@ -7,80 +7,89 @@ is such a draft too, which becomes a folder of its own.
 
 import logging
 import shutil
-from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from gridlink.config.edits import other_edits, refuse_at_sight
-from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
-from gridlink.errors import ConfigError
+from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks, map_digests
+from gridlink.launch.edits import earlier_states
+from gridlink.launch.edits.draft import Edit, Joins
 from gridlink.launch.edits.last_edit import mend_manifest
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder
 from gridlink.wire import widening
 from gridlink.wire.folder import FORMAT, RunFolder
-from gridlink.wire.records import NEVER
 
 log = logging.getLogger(__name__)
 
 
-def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool) -> None:
-    """Do it if `run` needs it, or on `new_cells`. The caller has the folder's turn.
+def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool = False) -> None:
+    """Do it if `run` needs it, or for new cells or masks. The caller has the folder's turn.
 
     It is also done if a stand-in has asked. The job may no longer need that, and so starts without.
     """
-    is_done, request = _carry_over(run, folder, new_cells), widening.request(folder.path)
-    if request.exists() and not locks.running(folder):
-        if not is_done:
-            try:
-                _carry_over(run, folder, new_cells=False, new_masks=True)
-            except ConfigError as error:
-                log.warning("A stand-in's mask cannot widen yet. %s", error)
+    require_own(folder)
+    complete(folder)
+    request = widening.request(folder.path)
+    joins = Joins(new_cells, new_masks, request.exists() and not locks.running(folder))
+    if has_store(folder):
+        mend_manifest(folder)
+        drop_taken(folder)
+        refuse_earlier_carryovers(run, folder)
+        stored, maps = folder.manifest().run, map_digests.rewritten(run, folder)
+        is_asked = new_cells or new_masks or maps or other_edits(stored, run)
+        try:
+            if is_asked or joins.wider_stand_ins:
+                _make_edit(run, folder, joins)
+        except (ConfigError, OSError) as error:
+            if not is_asked:
+                log.warning("A stand-in's mask cannot widen yet: %s", error)
+            elif maps or other_edits(stored, _with_ranks(run, stored)):
+                text = f"{folder.path} holds a different run, which cannot take these edits"
+                raise ConfigError(f"{text}: {error}") from None
+            else:
+                text = f"The run in {folder.path} cannot change its ranks or cells"
+                raise ConfigError(f"{text}{', or masks' * new_masks}: {error}") from None
+    if joins.wider_stand_ins:
         request.unlink()
 
 
-def _carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool = False) -> bool:
-    require_own(folder)
-    complete(folder)
-    if not has_store(folder):
-        return False
-    mend_manifest(folder)
-    drop_taken(folder)
-    manifest = folder.manifest()
-    refuse_earlier_carryovers(run, folder)
-    maps = map_digests.rewritten(run, folder)
-    asked = new_cells or new_masks or maps or other_edits(manifest.run, run)
-    if not (asked or gains_are_an_edit(manifest.run, run, folder)):
-        return False
-    from gridlink.launch.edits.draft import prepare
-    from gridlink.launch.edits.stored_run import StoredRun
+def _make_edit(run: RunSpec, folder: RunFolder, joins: Joins) -> None:
+    if locks.running(folder):
+        refuse_at_sight(folder.manifest().run, run, joins.masks)
+        raise ConfigError("its brokers are running. Stop them with `gridlink down` first.")
+    source = earlier_states.to_edit(StoredRun(folder))
+    hand_over(folder, source, edit := edit_of(run, folder, source, joins))
+    map_digests.record(run, folder)
+    for gap in edit.gaps:
+        log.warning("%s", gap)
+    log.info("The run goes on with its edits.")
 
+
+def edit_of(run: RunSpec, folder: RunFolder, source: StoredRun, joins: Joins) -> Edit:
+    """If it replaces an edit that let masks change, so does this one."""
+    remasked = (folder.manifest().run.remasked or 0) > (source.view.spec.edits or 0)
+    joins = joins._replace(masks=joins.masks or remasked)
+    refuse_at_sight(source.view.spec, run, joins.masks)
+    return Edit(run, source, joins, map_digests.rewritten(run, source.folder))
+
+
+def hand_over(folder: RunFolder, source: StoredRun, edit: Edit) -> None:
+    """`source` is the folder's present state, or an earlier one."""
     draft = RunFolder(folder.handover_dir.with_suffix(".draft"))
-    reshaped = asked and not (maps or other_edits(manifest.run, _with_ranks(run, manifest.run)))
     try:
-        refuse_at_sight(manifest.run, run)
-        if locks.running(folder):
-            raise ConfigError("its brokers are running. Stop them with `gridlink down` first.")
         _remove(draft.path)
-        stored_run = StoredRun(folder)
-        updated = prepare(run, stored_run, draft, new_cells, maps)
-        draft.write_manifest(replace(manifest, run=updated))
+        draft.write_manifest(replace(folder.manifest(), run=edit.write(draft)))
+        if source.folder is folder:
+            earlier_states.copy_records(source)
         draft.path.rename(folder.handover_dir)
-    except (ConfigError, OSError) as error:
-        if reshaped:
-            text = f"The run in {folder.path} cannot change its ranks or cells"
-        else:
-            text = f"{folder.path} holds a different run, which cannot take these edits"
-        raise ConfigError(f"{text}: {error}") from None
     finally:
         _remove(draft.path)
     complete(folder)
-    map_digests.record(run, folder)
-    log.info("The run goes on with %s.", "a new decomposition" if reshaped else "its edits")
-    return True
 
 
 def has_store(folder: RunFolder) -> bool:
@@ -101,41 +110,35 @@ def refuse_earlier_carryovers(run: RunSpec, folder: RunFolder) -> None:
         refuse_half_planned(run, folder)
 
 
-def gains_are_an_edit(stored: RunSpec, run: RunSpec, folder: RunFolder) -> bool:
-    """They are if their new weights may need steps that were not kept."""
-    if with_gains(stored, run) == stored or locks.running(folder):
-        return False
-    from gridlink.launch.edits.gains import gains_lack_producers
-
-    return gains_lack_producers(stored, run, folder)
-
-
 def drop_taken(folder: RunFolder) -> None:
-    """After `down`, remove the carryovers whose new ranks are all on disk, with sound cells."""
-    if not folder.inheritance_dir.exists() or folder.handover_dir.exists() or locks.running(folder):
-        return
-    from gridlink.launch.edits.stored_run import StoredRun
+    """After `down`, remove the earlier states that are of no more use.
 
-    stored_run, spent = StoredRun(folder), folder.inheritance_dir / ".spent"
-    view = stored_run.view
-    taken = [
-        name
-        for name, record in view.components.items()
-        if record.registration == "sealed"
-        and all(view.placements[shard].closed_at != NEVER for shard in record.shards)
-        and (folder.inheritance_dir / name).exists()
-    ]
-    with suppress(ConfigError):  # The carryovers may then be all that is left.
-        if taken:
+    So are the carryovers whose new ranks are all on disk, with sound cells.
+    """
+    has_any = folder.inheritance_dir.exists() or any(folder.path.glob(f"{earlier_states.PREFIX}*"))
+    if not has_any or folder.handover_dir.exists() or locks.running(folder):
+        return
+    stored_run = StoredRun(folder)
+    view, spent = stored_run.view, folder.inheritance_dir / ".spent"
+    if folder.inheritance_dir.exists():
+        try:
             stored_run.open_states()
-    for name in taken:  # A power cut can undo a join, and leave the record of it.
-        if len(stored_run.members(name)) == view.specs[name].ranks:
-            _remove(spent)
-            (folder.inheritance_dir / name).rename(spent)  # No rank must find half of it.
-            sync_folder(folder.inheritance_dir)
-    _remove(spent)
-    if not any(folder.inheritance_dir.iterdir()):
-        folder.inheritance_dir.rmdir()
+            if not earlier_states.has_moved(stored_run):
+                return
+        except (ConfigError, DataLost):  # What the edit left may then be all that there is.
+            return
+        for name, record in view.components.items():
+            place = folder.inheritance_dir / name
+            # A power cut can undo a join, and leave the record of it.
+            if record.registration == "sealed" and place.exists() and stored_run.has_joined(name):
+                _remove(spent)
+                place.rename(spent)  # No rank must find half of it.
+                sync_folder(folder.inheritance_dir)
+        _remove(spent)
+        if not any(folder.inheritance_dir.iterdir()):
+            folder.inheritance_dir.rmdir()
+    states = view.spec.earlier or ()
+    earlier_states.prune(folder, (each for each in states if {*each.cuts} & {*view.cuts()}))
 
 
 def complete(folder: RunFolder) -> None:
@@ -144,11 +147,7 @@ def complete(folder: RunFolder) -> None:
         return
     sync_folder(folder.path)
     if new.inheritance_dir.exists():
-        for data in folder.data_dir("").glob("*/"):
-            for file in data.glob("*.shard"):
-                file.unlink()
-            sync_folder(data)
-        _remove(folder.inheritance_dir)
+        earlier_states.move_steps(folder, new.manifest().run)
         for log_file in folder.path.glob(f"{folder.store_file.name}-*"):
             log_file.unlink()
         sync_folder(folder.path)
@@ -159,6 +158,7 @@ def complete(folder: RunFolder) -> None:
             sync_folder(folder.path)
     _remove(new.path)
     sync_folder(folder.path)
+    earlier_states.prune(folder, folder.manifest().run.earlier or ())
 
 
 def _with_ranks(run: RunSpec, other: RunSpec) -> RunSpec:

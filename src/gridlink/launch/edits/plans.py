@@ -1,8 +1,4 @@
-"""What an edit must know of the stored plans, since it begins every shard without them.
-
-Producers keep steps only for the plans in use. An earlier release's, or one from before a gain of
-`vectors` or `extensive`, may need fewer of their ranks than the one that takes its place.
-"""
+"""What an edit must know of the stored plans and of the next, which each shard begins without."""
 
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -12,84 +8,60 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from gridlink.broker.planning.registry import Ranks
-from gridlink.broker.state.rank_state import RankState
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.earlier_fields import LATER
 from gridlink.config.edits import OF_ALL_FIELDS, with_settings
+from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import InputSpec, Method, RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch.edits.positions import needs_of
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.plan import codec, planner, tiles
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.footprint import footprint
-from gridlink.plan.registration import Registration
-from gridlink.plan.repeats import closes_seam
+from gridlink.plan.registration import SEAM, Registration
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.succession import change, needs_in, reads_other_cells
+from gridlink.plan.succession import needs_in
 from gridlink.plan.vectors_and_totals import lone_components, plan_name, undeclared
 from gridlink.plan.weighting import GridRefused
 from gridlink.upgrade.weights import excuses_grids
 from gridlink.wire.messages import ANY
+
+Needs = dict[int, set[int]]
+"""For each consumer rank that has sources, the producer ranks that it needs."""
+
+
+def needs_of(stored_run: StoredRun, coupling: Coupling) -> Needs:
+    """If no plan is stored, and none can be made, any rank may need any other."""
+    shards = stored_run.view.components[coupling.consumer].shards
+    if shards and shards.keys() <= stored_run.plans(coupling).keys():
+        return _stored_needs(stored_run, coupling)
+    sources, targets = (last_ranks(stored_run, n) for n in (coupling.producer, coupling.consumer))
+    if _have_grid(sources, coupling.output.grid) and _have_grid(targets, coupling.input.grid):
+        with suppress(ConfigError, OSError):
+            return dict(planned_needs(stored_run, coupling, sources, [targets]))
+    return {rank: {*sources} for rank in targets or [0]}
+
+
+def _stored_needs(stored_run: StoredRun, coupling: Coupling) -> Needs:
+    seams, blobs = plan_name(coupling) + SEAM, [*stored_run.plans(coupling).values()]
+    for state in stored_run.states.values():
+        blobs += (blob for name, blob in state.schedules.items() if name.startswith(seams))
+    return needs_in([t for blob in blobs for t in stored_run.schedule(blob).tables.values()])
 
 
 def excused(stored_run: StoredRun, run: RunSpec, component: str) -> dict[str, str]:
     """For `ComponentRecord.excused`. An edit that is undone finds its input still there."""
     record = stored_run.view.components[component]
     found = dict(record.excused or {})
-    for each in couplings(with_settings(stored_run.view.spec, run).components).values():
+    for each in couplings(
+        with_gains(with_settings(stored_run.view.spec, run), run).components
+    ).values():
         totals = each.input.budget or any(field.extensive for field in each.fields.values())
         is_own = each.consumer == component
         if is_own and totals and excuses_grids(record, each, stored_run.revisions(each)):
             found[each.name] = basename(each.input.weights)
     return found
-
-
-def lack_producers(stored_run: StoredRun, old: Coupling, gained: Coupling, new: Coupling) -> bool:
-    """Whether the next plan may give a consumer rank a producer rank that kept no steps for it.
-
-    Saved steps keep the fields of `gained`, which is `old` with the next job's settings. But the
-    edit that makes it `new` may call an expression extensive, or be what lets it be planned. If
-    neither can be planned, nothing is ruled out.
-    """
-    both = gained.fields.keys() & new.fields.keys()
-    alike = all(bool(gained.fields[n].extensive) == bool(new.fields[n].extensive) for n in both)
-    today = [gained, new] if alike else [new]
-    if plan_name(today[0]) == plan_name(old) and not goes_by_one(stored_run, old):
-        return False
-    if _may_read_filled_in_cells(stored_run, old, today):
-        return True
-    stale, output = [stored_run.states[shard] for shard in stored_run.plans(old)], old.input.output
-    if not stale:
-        return False
-    producers = stored_run.members(old.producer)
-    if len(producers) < stored_run.view.specs[old.producer].ranks:
-        return True
-    feeds = [member.streams[output].feeds[old.key] for member in producers.values()]
-    if max(max(feed.floor, feed.whole_from) for feed in feeds) == min(f.floor for f in feeds):
-        return False
-    kept, sources = needs_of(stored_run, old), registrations(stored_run, producers)
-    for coupling in today:
-        with suppress(ConfigError):
-            targets = (registrations(stored_run, state.members[old.consumer]) for state in stale)
-            needs = planned_needs(stored_run, coupling, sources, targets)
-            return any(not kept[rank].issuperset(ranks) for rank, ranks in needs)
-    return True
-
-
-def _may_read_filled_in_cells(stored_run: StoredRun, old: Coupling, today: list[Coupling]) -> bool:
-    """An earlier edit has given some reads invalid cells, in place of those that nobody needed."""
-    streams = (m.streams.get(old.input.output) for m in stored_run.ranks_of(old.producer))
-    feeds = (stream.feeds.get(old.key) for stream in streams if stream)
-    if not any(feed and feed.floor < feed.whole_from for feed in feeds):
-        return False
-    sources, targets = (last_ranks(stored_run, name) for name in (old.producer, old.consumer))
-    for coupling in today if sources and targets else ():
-        with suppress(ConfigError):
-            were, are = (planned(stored_run, each, sources, [targets]) for each in (old, coupling))
-            return reads_other_cells(were, are)
-    return True
 
 
 def refuse_unplannable(stored_run: StoredRun, old: Coupling, new: Coupling) -> None:
@@ -127,8 +99,10 @@ def corrected_methods(stored_run: StoredRun, old: Coupling, new: Coupling) -> di
 
 def _is_half_read(stored_run: StoredRun, coupling: Coupling) -> bool:
     """Whether a rank whose shard could plan the input may have read past one that was refused."""
-    needs, members = needs_of(stored_run, coupling), stored_run.members(coupling.consumer)
-    cursors = {r: each.cursors[coupling.name] for r, each in members.items() if needs.get(r, True)}
+    needs, members = _stored_needs(stored_run, coupling), stored_run.members(coupling.consumer)
+    planners = (stored_run.states[shard] for shard in stored_run.plans(coupling))
+    idle = {rank for each in planners for rank in each.members[coupling.consumer]} - needs.keys()
+    cursors = {r: each.cursors[coupling.name] for r, each in members.items() if r not in idle}
     forgotten = (cursor.reach == ANY for rank, cursor in cursors.items() if rank in needs)
     return len({cursor.unread for cursor in cursors.values()}) > 1 or any(forgotten)
 
@@ -213,46 +187,6 @@ def planned_needs(
         yield from needs_in(schedule.tables.values()).items()
 
 
-def plan_like(
-    stored_run: StoredRun, coupling: Coupling, shard: str, old: ShardSchedule | None
-) -> ShardSchedule:
-    """As the shard's broker would, so that it can be compared with the `old` one."""
-    states, cells = stored_run.states, {}
-    targets = registrations(stored_run, states[shard].members[coupling.consumer])
-    producers = stored_run.view.producers_for(coupling, shard)
-    for name, query in planner.query(coupling, targets, producers).items():
-        sources = registrations(stored_run, states[name].members[coupling.producer])
-        cells[name] = CellIndex(coupling.output.grid, sources).answer(query)
-    coupling = coupling if old and old.direct else tiles.bundled(coupling)
-    fellows = last_ranks(stored_run, coupling.consumer) if closes_seam(coupling) else {}
-    return planner.build(coupling, targets, cells, excused=[], fellows=fellows.values())
-
-
-def changes_weights(stored_run: StoredRun, coupling: Coupling, map_file: str) -> bool:
-    """Whether the input goes by weights that may not be today's. Its map may have moved."""
-    if not goes_by_one(stored_run, coupling) or not all_have_joined(stored_run, coupling):
-        return False
-    for shard, blob in stored_run.plans(coupling).items():
-        if today := stored_run.states[shard].schedules.get(plan_name(coupling)):
-            if stored_run.schedule(today).change:
-                return True
-            continue
-        old = stored_run.schedule(blob)
-        moved = replace(coupling, input=replace(coupling.input, weights=map_file))
-        try:
-            if change(old, plan_like(stored_run, moved, shard, old)):
-                return True
-        except ConfigError:
-            return True
-    return False
-
-
-def all_have_joined(stored_run: StoredRun, coupling: Coupling) -> bool:
-    specs, ends = stored_run.view.specs, (coupling.producer, coupling.consumer)
-    whole = all(len(stored_run.members(name)) == specs[name].ranks for name in ends)
-    return whole and stored_run.view.sealed(coupling)
-
-
 def goes_by_one(stored_run: StoredRun, coupling: Coupling) -> bool:
     """Whether a plan of an earlier release may yet serve a read."""
     return bool(stored_run.earlier_plans(coupling))
@@ -260,17 +194,9 @@ def goes_by_one(stored_run: StoredRun, coupling: Coupling) -> bool:
 
 def last_ranks(stored_run: StoredRun, component: str) -> Ranks:
     """The last that all joined."""
-    members = stored_run.members(component)
-    if len(members) == stored_run.view.specs[component].ranks:
-        return registrations(stored_run, members)
-    return carried_ranks(stored_run, component)
+    return stored_run.registrations(stored_run.ranks(component))
 
 
 def carried_ranks(stored_run: StoredRun, component: str) -> Ranks:
     files = stored_run.old_ranks(component).items()
     return {rank: codec.decode(old.registration, Registration) for rank, old in files}
-
-
-def registrations(stored_run: StoredRun, ranks: dict[int, RankState]) -> Ranks:
-    members = sorted(ranks.items())
-    return {r: codec.decode(stored_run.read(m.registration), Registration) for r, m in members}

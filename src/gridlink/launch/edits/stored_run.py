@@ -3,18 +3,21 @@
 import shutil
 from collections.abc import Iterator
 from contextlib import closing, suppress
-from functools import partial
+from functools import cache, partial
 from tempfile import TemporaryDirectory
 
 import msgspec
+from msgspec.structs import replace
 
 from gridlink.broker.disk import FolderDisk
+from gridlink.broker.planning import halo_owners
 from gridlink.broker.planning.weights_report import first_wanted
 from gridlink.broker.state.blob import Blob, MemoryBudget, Place
-from gridlink.broker.state.rank_state import RankState
+from gridlink.broker.state.rank_state import RankState, Retention
 from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.changes import replay
 from gridlink.broker.storage.shard_file import Record, read_log
+from gridlink.client.joining.carryover import inherit
 from gridlink.cluster.admission import why_old
 from gridlink.cluster.changeover import reads_by_revision
 from gridlink.cluster.metadata import ClusterMetadata
@@ -24,12 +27,16 @@ from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.config.coupling import Coupling
+from gridlink.config.cuts import own_program
+from gridlink.config.times.periods import round_up
 from gridlink.errors import ConfigError
 from gridlink.launch.edits.last_edit import stored_run_spec
-from gridlink.launch.edits.outline import outline
 from gridlink.plan import codec
+from gridlink.plan.footprint import footprint, is_sound
+from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.vectors_and_totals import plan_name, stored_revisions, todays_revision
+from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.carryover import ComponentCarryover, RankCarryover, load, load_component
 from gridlink.wire.folder import RunFolder
@@ -49,13 +56,26 @@ class StoredRun:
             except (ConfigError, StoreUnavailable) as error:
                 raise ConfigError(str(error).replace(scratch, str(folder.path))) from None
         self.ballot = records.get(LEADER)
-        self.view = ClusterMetadata(stored_run_spec(folder, records.get))
+        self._as_edited = stored_run_spec(folder, records.get)
+        self.view = ClusterMetadata(self._as_edited)
         self.view.apply(records)
         components = (value for key, value in records.items() if key.startswith("ranks/"))
         lives = (max(msgspec.msgpack.decode(value, type=Ranks).lives) for value in components)
         self.last_life = max(lives, default=0)
+        self.edits = self.view.spec.edits or 0
+        self.epochs = {shard: each.epoch for shard, each in self.view.placements.items()}
         self.states: dict[str, ShardState] = {}
+        self.states_of_carryovers: dict[str, ShardState] = {}
+        """By component, where `ranks` has let old ranks join."""
+        self._lacks_nothing = False
+        self._ranks: dict[str, dict[int, RankState]] = {}
         self._copies: dict[bytes, list[tuple[FolderDisk, str, Place]]] = {}
+
+    def succeeding(self, later: "StoredRun") -> "StoredRun":
+        """An earlier state that goes on in place of the `later` keeps its rewinds and counts."""
+        self.view.set("run", later.view.run)
+        self.last_life, self.edits, self.epochs = later.last_life, later.edits, later.epochs
+        return self
 
     def lacking_cuts(self) -> set[int]:
         """Those from which a consumer could not go on."""
@@ -106,6 +126,7 @@ class StoredRun:
     def rewind(self, cut: int) -> None:
         """In memory only."""
         self.view.set("run", self.view.run.rewound(cut))
+        self._ranks = {}
         for state in self.states.values():
             state.follow(self.view.run.rewinds, self.view.couplings)
 
@@ -114,7 +135,9 @@ class StoredRun:
 
         `after_a_crash`, the newest copy will do, and a shard may have none.
         """
-        listed = self._listed()
+        if self._lacks_nothing:
+            return
+        listed, self._ranks = self._listed(), {}
         if strange := {s for _, files in listed for s in files} - self.view.placements.keys():
             raise ConfigError(
                 f"{self.folder.store_file} knows nothing of the steps of the ranks on "
@@ -141,6 +164,7 @@ class StoredRun:
                     f"{self.folder.data_dir('')}. Restore that folder from a copy."
                 )
             self.states[shard] = state
+        self._lacks_nothing = not after_a_crash
 
     def members(self, component: str) -> dict[int, RankState]:
         found = (state.members.get(component, {}) for state in self.states.values())
@@ -151,20 +175,95 @@ class StoredRun:
         place = self.folder.inheritance_dir / component
         return load_component(place, self.view.spec, component) if place.exists() else None
 
-    def unheeded_rewinds(self, component: str) -> list[int]:
-        """The cuts that its carryover goes back to only when its ranks join."""
-        untaken = len(self.members(component)) < self.view.specs[component].ranks
-        carried = self.carryover(component) if untaken else None
-        return list(self.view.run.rewinds[carried.standing.history :]) if carried else []
+    def registrations(self, ranks: dict[int, RankState]) -> dict[int, Registration]:
+        members = sorted(ranks.items())
+        return {r: codec.decode(self.read(each.registration), Registration) for r, each in members}
 
-    def ranks_of(self, component: str) -> list[RankState]:
-        """Its members, or outlines of them until all have joined. None, if it has yet to begin."""
-        members = self.members(component)
-        if len(members) == self.view.specs[component].ranks:
-            return list(members.values())
-        if carried := self.carryover(component):
-            return outline(carried, component, self.view.couplings, self.view.run.rewinds)
-        return []
+    def has_joined(self, component: str) -> bool:
+        """Whether all its ranks have, with sound cells. If not, nothing was exchanged with them.
+
+        A cell that is only in halos counts against them only if the brokers have refused it.
+        """
+        spec, record = self.view.specs[component], self.view.components[component]
+        if len(members := self.members(component)) < spec.ranks:
+            return False
+        if record.registration == "sealed":
+            return True
+        found = footprint(spec, ranks := self.registrations(members))
+        halos = record.fault and halo_owners.find_fault(component, spec, found, ranks)
+        return not (halos and halos == record.fault) and is_sound(spec, [found])
+
+    def has_halo_owners(self, component: str) -> bool:
+        """False if an earlier release may have let it run with a cell that is only in halos."""
+        view, spec = self.view, self.view.specs[component]
+        if view.components[component].registration != "sealed":
+            return view.checks_halos(component)
+        found = next(iter(view.footprints[component].values()))
+        if not halo_owners.first_question(spec, found):
+            return True
+        ranks = self.registrations(self.members(component))
+        return not (ranks and halo_owners.find_fault(component, spec, found, ranks))
+
+    def has_begun_in_part(self, component: str) -> bool:
+        """Whether some ranks have put steps that they cannot repeat, before all have joined."""
+        spec, members = self.view.specs[component], self.members(component)
+        repeats = spec.checkpoint_every or own_program(spec)
+        if repeats or self.view.components[component].timeless or len(members) == spec.ranks:
+            return False
+        return self.has_put(component)
+
+    def has_put(self, component: str) -> bool:
+        """Whether any member has since the last edit, if its carryover is still there."""
+        olds = cache(partial(self.old_ranks, component))
+        for output in self.view.specs[component].outputs:
+            first = self.first_put(component, output)
+            for rank, member in self.members(component).items():
+                if (unput := member.streams[output].next) > first:
+                    own = olds()[rank].ahead.get(output) if rank in olds() else None
+                    if not own or own.next != unput:
+                        return True
+        return False
+
+    def first_put(self, component: str, output: str) -> int:
+        """Of a rank that joins for the first time since the last edit."""
+        spec = self.view.specs[component]
+        if not (carried := self.carryover(component)):
+            return spec.outputs[output].first
+        has_it = carried.has_output(component, output, entry := spec.outputs[output])
+        time = carried.streams[output].next if has_it else carried.beginning_of(spec, entry)
+        return round_up(
+            entry.every, min([time, *self.view.run.rewinds[carried.standing.history :]])
+        )
+
+    def ranks(self, component: str) -> dict[int, RankState]:
+        """Its members. Until they have joined, its old ranks stand for them, as if those had."""
+        if component not in self._ranks:
+            has_joined = self.has_joined(component)
+            self._ranks[component] = (self.members if has_joined else self._rejoined)(component)
+        return self._ranks[component]
+
+    def feeds(self, coupling: Coupling) -> dict[int, Retention]:
+        """By the producer's rank."""
+        ranks, output = self.ranks(coupling.producer).items(), coupling.input.output
+        return {rank: each.streams[output].feeds[coupling.key] for rank, each in ranks}
+
+    def _rejoined(self, component: str) -> dict[int, RankState]:
+        view, run, olds = self.view, self._as_edited, self.old_ranks(component)
+        if not olds:
+            return {}
+        spec = replace(run.components[component], ranks=len(olds))
+        run = replace(run, components=run.components | {component: spec})
+        state = ShardState(view.run.generation, couplings=view.couplings, rewinds=view.run.rewinds)
+        place, join = self.folder.inheritance_dir / component, m.Join("", 0, "", True)
+        for rank, old in olds.items():
+            cells = Registration(codec.decode(old.registration, Registration).grids)
+            body = inherit(place, run, component, rank, cells, lambda: view.run.history)
+            entry = m.LogEntry("", 0, 0, join, False, component, rank)
+            state.apply(entry, Blob.of(MemoryBudget(0), body), spec)
+        for member in state.members[component].values():
+            member.closed = member.has_closed
+        self.states_of_carryovers[component] = state
+        return state.members[component]
 
     def old_ranks(self, component: str) -> dict[int, RankCarryover]:
         """Those of its carryover."""
@@ -208,6 +307,8 @@ class StoredRun:
 
     def read(self, blob: Blob) -> Buffer:
         """Raises LookupError if no copy is sound, or OSError if one that may be cannot be read."""
+        if blob.data is not None:
+            return blob.data
         failure: Exception = LookupError(blob.digest)
         for disk, shard, place in self._copies.get(blob.digest, ()):
             try:

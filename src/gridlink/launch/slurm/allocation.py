@@ -65,9 +65,10 @@ class Allocation(Launcher):
         spares: int = 0,
         network: str = "",
         domains: Path | None = None,
+        remask: bool = False,
     ) -> None:
         super().__init__(run, folder)
-        self._redecompose, self._network, self._spares = redecompose, network, spares
+        self._changes, self._network, self._spares = (redecompose, remask), network, spares
         self._domains = read_domains(domains) if domains else None
         self._job = Job()
         self._port = port or self._job.port
@@ -286,13 +287,13 @@ class Allocation(Launcher):
             network = networks.choose(found, self._network)
             log.info("The nodes talk over %s.", network.interface)
             outer, address = self._job.first_address(), network.address
-        try:  # After the refusals: it cannot be undone.
-            carry_over(self.run, folder, self._redecompose)
+        try:  # After the refusals, which change nothing.
+            carry_over(self.run, folder, *self._changes)
         except ConfigError as error:
-            if not (is_requeued and self._redecompose):
+            if not (is_requeued and any(self._changes)):
                 raise
             carry_over(self.run, folder, new_cells=False)  # Its first start has changed the cells.
-            log.warning("This requeued job goes on without --redecompose. %s", error)
+            log.warning("This requeued job goes on without --redecompose or --remask. %s", error)
         had = local.brokers_before(folder)
         self._orders = slurm_node.Orders(nodes=len(nodes), domains=domains)
         # Heartbeats share the fields' network, so that a node which loses it counts as lost.

@@ -71,13 +71,6 @@ class Alive(Message):
     next_in: float
 
 
-class UntakenGain(Struct):
-    """Where a shard's ranks are in an input whose `vectors` or `extensive` differ on its disk."""
-
-    unread: list[int]
-    """The next reads of those that have sources."""
-
-
 class RegisterBroker(Message):
     card: BrokerInfo
     disks: dict[str, DiskState]
@@ -92,8 +85,6 @@ class RegisterBroker(Message):
     """Likewise, the component, rank and last life of each rank of the shards that it serves."""
     marks: dict[str, Mark] = {}
     """Those that its disk had when it started."""
-    gains: dict[str, dict[str, UntakenGain]] = {}
-    """By shard and coupling, where machines share no folder."""
 
 
 class Update(Message):

@@ -11,21 +11,20 @@ import numpy as np
 from gridlink.broker.state.rank_state import OutputState
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.edits import is_same_input, with_settings
+from gridlink.config.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks
+from gridlink.launch.edits.level import unfinished
 from gridlink.launch.edits.plans import (
     carried_ranks,
     goes_by_one,
     planned,
     planned_needs,
-    registrations,
 )
-from gridlink.launch.edits.positions import unfinished
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.plan.succession import reads_other_cells
 from gridlink.regrid.blocks import columns, steps_of
-from gridlink.wire.carryover import ComponentCarryover
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.messages import ANY
 
@@ -35,7 +34,7 @@ def refuse_lacking_cells(run: RunSpec, folder: RunFolder) -> None:
     if locks.running(folder):
         return
     stored_run, now = StoredRun(folder), couplings(run.components)
-    gained = couplings(with_settings(stored_run.view.spec, run).components)
+    gained = couplings(with_gains(with_settings(stored_run.view.spec, run), run).components)
     for key, coupling in gained.items():
         if key in now and _may_lack_cells(stored_run, coupling, now[key]):
             raise ConfigError(
@@ -48,17 +47,11 @@ def refuse_lacking_cells(run: RunSpec, folder: RunFolder) -> None:
 def note_filled_in(stored_run: StoredRun, coupling: Coupling) -> None:
     """In the open states, as an edit by this release would have."""
     if stored_run.view.components[coupling.consumer].was_edited_earlier(coupling.name):
-        members = stored_run.members(coupling.producer)
-        for rank, read in _last_filled_in(stored_run, coupling).items():
-            feed = members[rank].streams[coupling.input.output].feeds[coupling.key]
+        feeds, has_joined = stored_run.feeds(coupling), stored_run.has_joined(coupling.producer)
+        lacking = (_last_filled_in if has_joined else _last_lacking)(stored_run, coupling)
+        for rank, read in lacking.items():
+            feed = feeds[rank]
             feed.whole_from = max(feed.whole_from, read + coupling.input.every)
-
-
-def note_lacking(stored_run: StoredRun, coupling: Coupling, carried: ComponentCarryover) -> None:
-    """The same for the producer's next carryover, if that is still the one of 0.4.0."""
-    if not carried.files and (lacking := _last_lacking(stored_run, coupling)):
-        feed = carried.streams[coupling.input.output].feeds[coupling.key]
-        feed.whole_from = max(lacking.values()) + coupling.input.every
 
 
 def refuse_other_cells(stored_run: StoredRun, old: Coupling, today: Iterable[Coupling]) -> None:
@@ -73,11 +66,11 @@ def refuse_other_cells(stored_run: StoredRun, old: Coupling, today: Iterable[Cou
     doubted = max(_last_filled_in(stored_run, old).values(), default=-1)
     if all(doubted < _first_wanted(stored_run, old, rank) for rank in consumers):
         return
-    sources, shards = registrations(stored_run, producers), stored_run.states.values()
+    sources, shards = stored_run.registrations(producers), stored_run.states.values()
     for coupling in today:
         with suppress(ConfigError):
             ranks = filter(None, (state.members.get(old.consumer) for state in shards))
-            targets = (registrations(stored_run, each) for each in ranks)
+            targets = (stored_run.registrations(each) for each in ranks)
             were = map(stored_run.schedule, stored_run.earlier_plans(old).values())
             if not reads_other_cells(were, planned(stored_run, coupling, sources, targets)):
                 return
@@ -98,12 +91,12 @@ def _may_lack_cells(stored_run: StoredRun, coupling: Coupling, edited: Coupling)
         producers = carried_ranks(stored_run, coupling.producer)
     elif _was_taken_unplanned(stored_run, coupling):
         lacking = _last_filled_in(stored_run, coupling)
-        producers = registrations(stored_run, stored_run.members(coupling.producer))
+        producers = stored_run.registrations(stored_run.members(coupling.producer))
     if not lacking:
         return False
     if not (consumers := carried_ranks(stored_run, coupling.consumer)):
         _open(stored_run)
-        consumers = registrations(stored_run, stored_run.members(coupling.consumer))
+        consumers = stored_run.registrations(stored_run.members(coupling.consumer))
     for each in (coupling, edited) if consumers else ():
         with suppress(ConfigError):
             return any(

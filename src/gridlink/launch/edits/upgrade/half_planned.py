@@ -13,9 +13,12 @@ from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
-from gridlink.launch.edits.plans import lack_producers, last_ranks, plan_like
+from gridlink.launch.edits.plans import goes_by_one, last_ranks
 from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.plan import planner, tiles
+from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.registration import as_owned
+from gridlink.plan.repeats import closes_seam
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.succession import change, moves_edges, needs_in
 from gridlink.wire.folder import RunFolder
@@ -85,7 +88,7 @@ def _repeats_a_read(stored_run: StoredRun, coupling: Coupling) -> bool:
     if not keeps_its_weights(view.specs[consumer]):
         return False
     cursors = [
-        c for rank in stored_run.ranks_of(consumer) if (c := rank.cursors.get(coupling.name))
+        c for rank in stored_run.ranks(consumer).values() if (c := rank.cursors.get(coupling.name))
     ]
     made = max((max(each.reached, each.unread) for each in cursors), default=0)
     carried = stored_run.carryover(consumer)
@@ -113,7 +116,7 @@ def _would_mix(stored_run: StoredRun, coupling: Coupling, unmade: int) -> bool:
     shards, ranks = view.components[coupling.consumer].shards, stored_run.members(coupling.consumer)
     olds = {s: stored_run.schedule(blob) for s, blob in stored_run.plans(coupling).items()}
     news = {
-        shard: plan_like(stored_run, coupling, shard, olds.get(shard))
+        shard: _plan_like(stored_run, coupling, shard, olds.get(shard))
         for shard in shards.keys() & states.keys()
         if len(states[shard].members.get(coupling.consumer, ())) == shards[shard]
         if len(stored_run.members(coupling.producer)) == view.specs[coupling.producer].ranks
@@ -134,4 +137,33 @@ def _would_mix(stored_run: StoredRun, coupling: Coupling, unmade: int) -> bool:
         return False
     if max(map(made, changed)) > min(behind) and not coupling.checkpoint_every:
         return True
-    return bool(news) and lack_producers(stored_run, coupling, coupling, coupling)
+    return bool(news) and _lacks_producers(
+        stored_run, coupling, [news[s] for s in olds if s in news]
+    )
+
+
+def _plan_like(
+    stored_run: StoredRun, coupling: Coupling, shard: str, old: ShardSchedule | None
+) -> ShardSchedule:
+    """As the shard's broker would, so that it can be compared with the `old` one."""
+    states, cells = stored_run.states, {}
+    targets = stored_run.registrations(states[shard].members[coupling.consumer])
+    producers = stored_run.view.producers_for(coupling, shard)
+    for name, query in planner.query(coupling, targets, producers).items():
+        sources = stored_run.registrations(states[name].members[coupling.producer])
+        cells[name] = CellIndex(coupling.output.grid, sources).answer(query)
+    coupling = coupling if old and old.direct else tiles.bundled(coupling)
+    fellows = last_ranks(stored_run, coupling.consumer) if closes_seam(coupling) else {}
+    return planner.build(coupling, targets, cells, excused=[], fellows=fellows.values())
+
+
+def _lacks_producers(stored_run: StoredRun, coupling: Coupling, news: list[ShardSchedule]) -> bool:
+    """Whether these plans of today's may need cells that were not kept for the earlier ones."""
+    feeds = stored_run.feeds(coupling).values()
+    if not goes_by_one(stored_run, coupling):
+        return False
+    if max(max(feed.floor, feed.whole_from) for feed in feeds) == min(f.floor for f in feeds):
+        return False
+    olds = map(stored_run.schedule, stored_run.plans(coupling).values())
+    kept, needed = (needs_in([t for p in each for t in p.tables.values()]) for each in (olds, news))
+    return any(not kept.get(rank, set()).issuperset(ranks) for rank, ranks in needed.items())

@@ -1,0 +1,252 @@
+"""The one rule for edits: a run is edited only where it stands *level*.
+
+There each output's ranks are at one step, each input's are at one read, and no model has anything
+to replay. Ranks that nobody reads, or that have no sources, may be anywhere.
+"""
+
+from collections.abc import Iterable
+from itertools import product
+
+from gridlink.broker.state.rank_state import RankState
+from gridlink.broker.state.shard_state import output_name
+from gridlink.config.coupling import Coupling, inputs_of
+from gridlink.config.cuts import cannot_go_back, own_program
+from gridlink.config.earlier_fields import Reads
+from gridlink.config.spec import RunSpec
+from gridlink.errors import ConfigError
+from gridlink.launch.edits.plans import Needs, needs_of
+from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.wire.carryover import Position
+from gridlink.wire.messages import ANY
+
+
+def uneven(how: str) -> ConfigError:
+    return ConfigError(
+        f"{how}. A run is edited only where it stands level, so rewind, or finish the job. Go back "
+        "to a cut with `gridlink rewind`, or run it as it was until each component's ranks have "
+        "closed at one step, and at a checkpoint if it takes any."
+    )
+
+
+class Level:
+    """Where a stopped run stands, as far as the edited `run` goes on. Raises `ConfigError`."""
+
+    def __init__(self, stored_run: StoredRun, run: RunSpec, same_cells: bool) -> None:
+        self.stored_run, self.run, self._same_cells = stored_run, run, same_cells
+        self._view = view = stored_run.view
+        self.known = [name for name in run.components if name in view.spec.components]
+        for name in self.known:
+            if view.components[name].registration == "sealed" and not stored_run.has_joined(name):
+                raise ConfigError(
+                    f"a crash has made the brokers forget some ranks of {name}. First let them "
+                    "join again as they were."
+                )
+        self.archivers = {name for name in run.components if self._is_archiver(name)}
+        self.inputs = {
+            key: each
+            for key, each in view.couplings.items()
+            if each.consumer in self.known
+            if each.name.partition(".")[0] in inputs_of(run.components, each.consumer)
+        }
+        """As they were, those that the edited run has too."""
+        self._needs: dict[str, Needs] = {}
+        self.puts: dict[str, dict[str, int]] = {name: {} for name in view.spec.components}
+        """The next, by component and output."""
+        self.reads: dict[str, Reads] = {}
+        self.positions: dict[str, Position] = {}
+        self.idle: dict[str, dict[int, Position]] = {}
+        """By input, the ranks that have no sources, and go on from elsewhere."""
+        for name, spec in view.spec.components.items():
+            self.puts[name] = {output: self._next_put(name, output) for output in spec.outputs}
+        for coupling in self.inputs.values():
+            self._find_reads(coupling)
+        self._refuse_lost_puts()
+        self.goes_on = {name: self._goes_on(name) for name in self.known}
+        """The time at which each component does."""
+        self.time = self._time()
+        """That of the models which are furthest on."""
+
+    def needs(self, coupling: Coupling) -> Needs:
+        if coupling.key not in self._needs:
+            self._needs[coupling.key] = needs_of(self.stored_run, coupling)
+        return self._needs[coupling.key]
+
+    def needed(self, couplings: Iterable[Coupling]) -> set[int]:
+        """The producer's ranks that these read."""
+        return {rank for each in couplings for own in self.needs(each).values() for rank in own}
+
+    def is_timeless(self, name: str) -> bool:
+        view = self._view
+        return view.components[name].timeless or own_program(view.specs[name]) == "stand-in"
+
+    def _is_archiver(self, name: str) -> bool:
+        """What a program said when it joined holds only for the same command."""
+        old, spec = self._view.spec.components.get(name), self.run.components[name]
+        said_so = old and old.command == spec.command and self._view.components[name].archives
+        return own_program(spec) == "archive" or bool(said_so)
+
+    def _replays_from(self, name: str) -> int:
+        """A model that keeps its first puts may replay them with other values."""
+        is_model = not (name in self.archivers or self.is_timeless(name))
+        replays = is_model and self._view.specs[name].checkpoint_every
+        is_bound = replays and self.run.components[name].replay != "keep-first"
+        return self._view.restart_time(name) if is_bound else ANY
+
+    def _has_to_replay(self, name: str, what: str) -> ConfigError:
+        view = self._view
+        fixed = (n for n in cannot_go_back(view.spec.components) if not self.is_timeless(n))
+        way = ' (if you can do neither of the following, give it replay = "keep-first")'
+        way *= any(view.specs[each].outputs for each in fixed)
+        return uneven(f"{name} has {what} past its restart_time, t={view.restart_time(name)}{way}")
+
+    def _next_put(self, name: str, output: str) -> int:
+        spec, ranks = self._view.specs[name].outputs[output], self.stored_run.ranks(name)
+        streams = {rank: member.streams[output] for rank, member in ranks.items()}
+        nexts = {each.next for each in streams.values()} or {
+            self.stored_run.first_put(name, output)
+        }
+        fed = [c for c in self.inputs.values() if (c.producer, c.input.output) == (name, output)]
+        if name not in self.known or output not in self.run.components[name].outputs:
+            return min(nexts)
+        if self.stored_run.has_begun_in_part(name):
+            raise uneven(f"some ranks of {name} have put steps, and others have yet to join")
+        read = [*streams] if len(nexts) == 1 else streams.keys() & self.needed(fed)
+        times = {streams[rank].next for rank in read}
+        if len(times) > 1:
+            raise uneven(
+                f'some ranks of {name} stopped before their put of "{output}" at t={min(times)}, '
+                f"and others before t={max(times)}"
+            )
+        grafted = (t for rank in read for feed in streams[rank].feeds.values() for t in feed.grafts)
+        if times and max([min(times) - spec.every, *grafted]) >= self._replays_from(name):
+            raise self._has_to_replay(name, f'steps of "{output}"')
+        return min(times or nexts)
+
+    def _find_reads(self, coupling: Coupling) -> None:
+        key, name, consumer = coupling.key, coupling.name, coupling.consumer
+        everyone = self.stored_run.ranks(consumer)
+        gone = () if coupling.has_ended else self._view.components[consumer].detached_ranks
+        ranks = {rank: each for rank, each in everyone.items() if rank not in gone}
+        start = coupling.first_after(self._view.restart_time(consumer))
+        self.reads[key] = Reads(*[start if coupling.checkpoint_every else coupling.first] * 3)
+        if not ranks:
+            return
+        own = self._positions(coupling, ranks)
+        sourced = own.keys() if len({*own.values()}) == 1 else own.keys() & self.needs(coupling)
+        moves = not self._same_cells or len(everyone) != self.run.components[consumer].ranks
+        if consumer in self.archivers and moves:  # Even a rank over land has a share of each file.
+            sourced = own.keys()
+        kept, unread, reaches = zip(*(own[rank] for rank in sourced or own), strict=True)
+        # If one may be further on than its cursor says, so may all.
+        self.positions[key] = min(kept), min(unread), ANY if ANY in reaches else min(reaches)
+        if coupling.checkpoint_every:
+            made = max((ranks[rank].cursors[name].unread for rank in sourced), default=0)
+            if made > start and self._replays_from(consumer) != ANY and not coupling.has_ended:
+                raise self._has_to_replay(consumer, f'reads of "{name}"')
+            return
+        if sourced and min(unread) < max(unread):
+            raise uneven(
+                f'only some ranks of {consumer} have made the read of "{name}" at t={min(unread)}'
+                " (if the others cannot, give that input a new name)"
+            )
+        undone = (max(unfinished(ranks[rank], name), own[rank][0]) for rank in sourced or own)
+        self.reads[key] = Reads(min(kept), min(undone), min(unread))
+        self.idle[key] = {} if moves else {r: at for r, at in own.items() if r not in sourced}
+
+    def _positions(self, coupling: Coupling, ranks: dict[int, RankState]) -> dict[int, Position]:
+        """A power cut sets cursors back, to reads that were made and have been released since."""
+        floors = {rank: feed.floor for rank, feed in self.stored_run.feeds(coupling).items()}
+        found = {}
+        for rank, member in ranks.items():
+            cursor, floor = member.cursors[coupling.name], 0
+            if cursor.kept < max(floors.values(), default=0):
+                sources = self.needs(coupling).get(rank, ())
+                floor = max((floors.get(source, 0) for source in sources), default=0)
+            reach = cursor.last_start()
+            found[rank] = max(cursor.kept, floor), max(cursor.next_read, floor), max(reach, floor)
+        return found
+
+    def _refuse_lost_puts(self) -> None:
+        """Others may have read the puts that a power cut took, so those must be replayed."""
+        states = *self.stored_run.states.values(), *self.stored_run.states_of_carryovers.values()
+        for state, coupling in product(states, self.inputs.values()):
+            name, output = coupling.producer, coupling.input.output
+            spec, members = self.run.components.get(name), state.members.get(name, {})
+            if not (spec and members):
+                continue
+            # An old shard has no list of them. But nobody has read a put that had to wait.
+            unread = ANY if state.has_unknown_loss else 0
+            if unread and coupling.checkpoint_every:
+                checkpoint = state.checkpoints_at_loss.get(coupling.consumer)
+                unread = ANY if checkpoint is None else coupling.overdue_from(checkpoint)
+            is_behind = any(
+                member.streams[output].next
+                <= max([unread - 1, *state.lost.get(output_name(name, rank, output), ())])
+                for rank, member in members.items()
+            )
+            is_unsure = spec.replay == "exact" and (is_behind or state.untraced == "untold")
+            if is_unsure or state.needs_rewind(spec):
+                way = ' (if you know that it has made them again, say replay = "keep-first")'
+                raise uneven(
+                    f"a power cut may have taken puts of {name} that {coupling.consumer} has read"
+                    + way * bool(unread and is_unsure)
+                )
+
+    def _goes_on(self, name: str) -> int:
+        old, new = self._view.specs[name], self.run.components[name]
+        if old.checkpoint_every:
+            return self._view.restart_time(name)
+        inputs = [each for each in self._view.couplings.values() if each.consumer == name]
+        staying = [each for each in inputs if each.key in self.inputs]
+        puts, reads = self.puts[name], [*map(self._unread, staying or inputs)]
+        if not new.checkpoint_every:
+            times = [each.time for each in self.stored_run.ranks(name).values() if each.time]
+            return min(puts.values(), default=max(min(reads, default=0), min(times, default=0)))
+        time = min([*puts.values(), *(reads if staying or not puts else ())], default=0)
+        # A model may put at the end of its step, and so before the checkpoint of that time.
+        has_put = any(put - old.outputs[each].every > time for each, put in puts.items())
+        has_read = any(self.reads[c.key].next > max(c.first, c.round_up(time)) for c in staying)
+        if has_put or has_read:
+            raise uneven(
+                f"{name} gains checkpoint_every, and only some of its calls are at t={time}"
+            )
+        return time
+
+    def _unread(self, coupling: Coupling) -> int:
+        """The reads of its `initial` file count too."""
+        members = self.stored_run.ranks(coupling.consumer).values()
+        cursors = [each.cursors[coupling.name] for each in members]
+        unread = min((each.unread for each in cursors), default=coupling.first)
+        unread = self.reads[coupling.key].next if coupling.key in self.reads else unread
+        inputs = inputs_of(self._view.spec.components, coupling.consumer)
+        whole = inputs[coupling.name.partition(".")[0]]
+        early = min((each.early for each in cursors), default=0)
+        # An old shard has no note of these reads, and an edit may have added the file.
+        has_begun = any(each.time for each in members)
+        if whole.input.initial and unread == whole.first and (early or not has_begun):
+            return next((t for t in whole.initial_reads if t >= early), unread)
+        return unread
+
+    def _time(self) -> int:
+        view, specs = self._view, self.run.components
+        active = [n for n in self.known if specs[n].outputs or not view.components[n].detached]
+        restarts = {
+            self.goes_on[name]: name
+            for name in active
+            if view.specs[name].checkpoint_every
+            or (specs[name].checkpoint_every and self.puts[name])
+        }
+        if self.run.recovers_together and len(restarts) > 1:
+            raise uneven(
+                f"{restarts[max(restarts)]} did not stop at t={min(restarts)} with the others, "
+                'and recover = "together" has every job begin at a cut'
+            )
+        models = [name for name in active if self.puts[name] and not self.is_timeless(name)]
+        others = [name for name in active if not self.is_timeless(name)]
+        return max([self.run.begin, *(restarts or map(self.goes_on.__getitem__, models or others))])
+
+
+def unfinished(member: RankState, input: str) -> int:
+    """The first read that the rank may not be done with. It may have died just after its get."""
+    cursor = member.cursors[input]
+    return cursor.unread if member.closed else cursor.kept

@@ -1,0 +1,144 @@
+"""Gives the saved steps of an input to the reads that it has under other periods or lags.
+
+A lagged step goes to each read whose own put would have overlapped its period. A mean keeps its
+beginning, and ends with the first new window that reaches its last put. So every put counts once.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from gridlink.config.coupling import Coupling, inputs_of
+from gridlink.config.edits import has_same_sources, has_same_times, with_inputs
+from gridlink.config.spec import InputSpec, RunSpec
+from gridlink.config.times.periods import due_times, round_up
+from gridlink.errors import ConfigError
+from gridlink.launch.edits.level import Level, uneven
+from gridlink.launch.edits.progress import next_put
+
+
+class _Saved(NamedTuple):
+    """What a new read is made of."""
+
+    origin: int | None
+    """The old read, unless all its puts are still to come."""
+    puts: tuple[int, int]
+
+
+class Retiming:
+    """Raises `ConfigError` if a saved step would be lost."""
+
+    def __init__(self, level: Level, run: RunSpec) -> None:
+        self._level, self._marked = level, dict[str, InputSpec]()
+        self.origins: dict[str, dict[int, int]] = {}
+        """For each coupling with other times or sources: by new read, the old one that it takes."""
+        self.resumes: dict[str, int] = {}
+        """For the same: the time from which the consumer reads it."""
+        self.gaps: list[str] = []
+        """In words, the reads for which no step was kept."""
+        for consumer in level.known:
+            olds = inputs_of(level.stored_run.view.spec.components, consumer)
+            for name, new in inputs_of(run.components, consumer).items():
+                old = olds.get(name)
+                if old and not (has_same_sources(old, new) and has_same_times(old, new)):
+                    self._retime(old, new)
+        self.run = with_inputs(run, lambda c, name, read: self._marked.get(f"{c}.{name}", read))
+
+    def _retime(self, old: Coupling, new: Coupling) -> None:
+        level, parts, olds = self._level, new.each_part(), {p.key: p for p in old.each_part()}
+        if not olds.keys() <= level.inputs.keys():  # Its consumer is detached.
+            return
+        if any(level.inputs[key].has_ended for key in olds):
+            raise uneven(f'{old.consumer} has detached, and may yet repeat reads of "{old.name}"')
+        is_kin, resume = has_same_sources(old, new), self._resume(old, new)
+        if new.consumer in level.archivers and not (is_kin and old.input.every == new.input.every):
+            raise ConfigError(
+                f"the archive of {new.key} has one `from`, `every` and `reduce`. Add the edited "
+                "input under a new name."
+            )
+        found = {p.key: dict(self._saved(olds[p.key], p, resume)) for p in parts if is_kin}
+        first = max(resume, *(p.first_from(self._unput(p)) for p in parts))
+        while is_kin and (read := first - new.input.every) >= resume:
+            if not all(read in found[p.key] or p.window(read)[0] >= self._unput(p) for p in parts):
+                break
+            first = read
+        for part in parts:
+            saved = {t: each for t, each in found.get(part.key, {}).items() if t >= first}
+            windows = [(t, *each.puts) for t, each in saved.items() if each.puts != part.window(t)]
+            marked = replace(part.input, first_read=first, windows=tuple(windows) or UNSET)
+            self._marked[part.key], self.resumes[part.key] = marked, resume
+            self.origins[part.key] = {t: s.origin for t, s in saved.items() if s.origin is not None}
+        for part in olds.values():
+            self._refuse_loss(part, is_kin)
+        if resume < first:
+            self._note_gap(old, new, resume, first)
+
+    def _resume(self, old: Coupling, new: Coupling) -> int:
+        """A model goes on at its time. Any other consumer goes on after the puts it has had."""
+        level, consumer = self._level, new.consumer
+        unread = min(level.reads[part.key].next for part in old.each_part())
+        last = unread - old.input.every
+        if old.checkpoint_every or new.checkpoint_every:
+            time = level.goes_on[consumer]
+        elif level.puts[consumer]:
+            time = max(min(level.goes_on[consumer], unread), (last + 1) * (unread > old.first))
+        else:
+            time = new.soonest_read(max(old.puts_in(last)[1] + 1, 0))
+        return new.round_up(max(time, new.soonest_read(new.output.begin)))
+
+    def _unput(self, new: Coupling) -> int:
+        return next_put(self._level, new.producer, new.input.output)
+
+    def _unread(self, old: Coupling) -> dict[int, tuple[int, int]]:
+        """The reads that hold saved puts, with the first and last of those."""
+        unput = self._level.puts[old.producer][old.input.output]
+        reads = due_times(old.input.every, self._level.reads[old.key].next, old.first_from(unput))
+        puts = {read: old.puts_in(read) for read in reads}
+        last = unput - old.output.every
+        return {read: (a, min(b, last)) for read, (a, b) in puts.items() if a <= last}
+
+    def _saved(self, old: Coupling, new: Coupling, resume: int) -> Iterator[tuple[int, _Saved]]:
+        unread, unput, period = self._unread(old), self._unput(new), new.output.every
+        is_archived = new.consumer in self._level.archivers  # Its files are named by their windows.
+        for read in due_times(new.input.every, resume, new.round_up(new.soonest_read(unput))):
+            first, last = window = new.window(read)
+            if new.reduced:
+                origin = next((t for t, puts in unread.items() if puts[1] < last + period), None)
+                begin = unput if origin is None else unread.pop(origin)[0]
+                if origin is None or old.stands_for(begin, begin)[0] != new.stands_for(*window)[0]:
+                    first = min(round_up(period, begin), unput if origin is None else last)
+                saved = _Saved(origin, (first, last))
+                is_sound = first <= last and (origin is None or first < unput)
+            else:
+                near = (
+                    t for t, (s, _) in unread.items() if s - period < last < s + old.output.every
+                )
+                is_sound = (origin := next(near, None)) is not None
+                saved = _Saved(origin, window if origin is None else unread[origin])
+            if is_sound and not (is_archived and saved.puts != window):
+                yield read, saved
+
+    def _refuse_loss(self, old: Coupling, is_kin: bool) -> None:
+        """A shorter lag, or another producer, may pass over a step that could not yet be read."""
+        level, view = self._level, self._level.stored_run.view
+        unput = level.puts[old.producer][old.input.output]
+        if is_kin and view.cuts() and unput - old.output.every >= level.time:
+            raise uneven(f'{old.producer} has steps of "{old.input.output}" past t={level.time}')
+        for read in self._unread(old).keys() - self.origins.get(old.key, {}).values():
+            if old.reduced or old.consumer in level.archivers or read < level.time:
+                raise ConfigError(
+                    f"{old.consumer} has yet to get {old.key} at t={read}, and no read of the "
+                    "edited input could take its saved steps. First let a job end with that read, "
+                    "or drop them by giving the edited input a new name."
+                )
+
+    def _note_gap(self, old: Coupling, new: Coupling, resume: int, first: int) -> None:
+        gap = f"no steps were kept for the reads of {new.key} from t={resume}, before t={first}"
+        if new.input.initial and new.input.initial == old.input.initial and resume >= old.first:
+            raise ConfigError(
+                f"{gap}, and its `initial` file is of the run's beginning. Name another, or none."
+            )
+        answer = "Its `initial` file answers them" if new.input.initial else "They are not due"
+        self.gaps.append(f"N{gap[1:]}. {answer}.")
