@@ -37,6 +37,9 @@ class Channel:
     def writable(self):
         return self.end.unread < self._window or not self.end.open
 
+    def fileno(self):
+        return self.end
+
     def getsockname(self):
         return self.end.machine, 0
 
@@ -162,8 +165,8 @@ class Port:
     def _wake(self):
         for thread in self._sleepers:
             thread.wake()
-        if self._bell and self._bell.armed:
-            self._bell.ring()
+        if (bell := self._bell) and (bell.armed or (bell.watched and bell.watched.inbox)):
+            bell.ring()
 
 
 class _Lock:
@@ -185,8 +188,11 @@ class _Lock:
 
 class _Bell:
     def __init__(self, port):
-        self._port, self._waiter = port, None
+        self._port, self._waiter, self.watched = port, None, None
         self.armed = self._rung = False
+
+    def watch(self, end):
+        self.watched = end
 
     def arm(self, armed=True):
         self.armed = armed

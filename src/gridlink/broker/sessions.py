@@ -188,8 +188,13 @@ class RankSession:
             self.waiting.told = text, aloud
             self.peer.send(m.Notice(self.waiting.ticket, text, aloud))
 
+    def take_timing(self) -> None:
+        if self.segment and (timed := self.segment.timed()):
+            self.timing, self.speed = timed.timing, timed.speed
+
     def retire(self) -> None:
         """No more calls of this attachment are served."""
+        self.take_timing()
         if self.line:
             self.line.retire()
         if self.offers:

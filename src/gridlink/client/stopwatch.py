@@ -41,7 +41,14 @@ class Stopwatch:
         if now >= self._tell_at:
             self._first = self._first or (now if input else began, time)
             self._tell_at = now + _TELL_EVERY
-            self._session.post(m.Timed(self.timing(), self._speed()))
+            self.tell(self._speed())
+
+    def tell(self, speed: float | None) -> None:
+        timed, segment = m.Timed(self.timing(), speed), self._session.segment
+        if segment is None:
+            self._session.post(timed)
+        else:
+            segment.show(timed)
 
     def _leave_out(self, input: Input | MergedInput, seconds: float) -> None:
         """An input's first get waits for its producer to start and for a plan, not for a step."""

@@ -16,6 +16,8 @@ MOST_LANES = 32
 # In seconds.
 LANE = 50e-6
 """To send or receive one packet."""
+COLD_LANE = 200e-6
+"""The same for a rank that has had to wait for a core, whose caches others have filled."""
 HOPS = 300e-6
 """From the producer's broker to the consumer's, and on to the rank."""
 DELIVERY = 100e-6
@@ -46,7 +48,7 @@ def is_direct(coupling: Coupling, traffic: Traffic, cores: float) -> bool:
     if max(traffic.lanes_in, traffic.lanes_out) > MOST_LANES:
         return False
     turns = max(1, traffic.ranks / max(cores, 1))
-    direct = LANE * (traffic.lanes_in + traffic.lanes_out) * turns
+    direct = (traffic.lanes_in + traffic.lanes_out) * (LANE + COLD_LANE * (turns - 1))
     return direct < HOPS + DELIVERY * traffic.ranks + BYTE * traffic.bytes
 
 

@@ -66,6 +66,7 @@ def report(
         if session:
             found.life, found.idle = session.attachment[0], now - session.last_call
             found.away = session.away(now)
+            session.take_timing()
             found.parting, found.timing = session.parting, session.timing
             found.speed = session.speed
             if session.waiting and not _is_brief_poll(session, session.waiting, now):

@@ -11,6 +11,10 @@ from gridlink.client.net.session import Session
 from gridlink.util.signals import without_signals
 
 _ROUND = 1.0
+_CALM_ROUNDS = 3
+"""After so many it dozes, since each wake-up takes the core and the caches from the model."""
+_DOZES = 8
+"""In `timeouts.lost`. Any news from near ends a doze, so this is only for a near that is frozen."""
 
 
 class ProgressThread:
@@ -27,7 +31,8 @@ class ProgressThread:
         self.minding = False
         """Whether something was on its way at the last look."""
         self._waker = session.poller.waker()
-        self._stopped = False
+        self._stopped, self._calm = False, 0
+        session.on_detach = self.stir
         # The thread inherits the mask, so the model's signals go to the model's threads.
         without_signals(threading.Thread(target=self._run, name="gridlink", daemon=True).start)
 
@@ -36,6 +41,13 @@ class ProgressThread:
         self.minding = not self._session.fatal and (self._busy() or not self._session.attached)
         if self.minding:
             self._waker.arm()
+            self.stir()
+
+    def stir(self) -> None:
+        """After an unusual call, which may leave something for the next rounds."""
+        dozes, self._calm = self._calm >= _CALM_ROUNDS, 0
+        if dozes:
+            self._waker.ring()
 
     def rouse(self) -> None:
         """As `mind`, but the thread also wakes now."""
@@ -47,11 +59,26 @@ class ProgressThread:
         self._stopped = True
         self._waker.ring()
 
+    def _count_calm(self) -> None:
+        """In a usual step, near says nothing to a rank that has a segment."""
+        session = self._session
+        if self.minding or session.is_synced or session.polls or session.calls:
+            self._calm = 0
+        elif session.segment and session.holders:
+            self._calm += 1
+            if self._calm >= _CALM_ROUNDS:
+                self._waker.watch(session.holders[0].fileno())
+
     def _run(self) -> None:
         session, poller = self._session, self._session.poller
         tend_at = poller.now() + _ROUND
         while True:
-            self._waker.wait(_ROUND / 10 if self.minding else _ROUND)
+            if self._calm >= _CALM_ROUNDS:
+                self._waker.wait(max(_ROUND, session.patience / _DOZES))
+                self._calm = min(self._calm, _CALM_ROUNDS - 1)
+            else:
+                self._waker.wait(_ROUND / 10 if self.minding else _ROUND)
+            self._waker.watch(None)
             if not self._lock.acquire(blocking=False):
                 continue
             try:
@@ -65,6 +92,7 @@ class ProgressThread:
                     session.offers.give_up_late()
                 self._idle()
                 self.mind()
+                self._count_calm()
             except (OSError, MemoryError):  # The process is at a limit. A later round starts anew.
                 self.minding = False
                 self._waker.arm(False)

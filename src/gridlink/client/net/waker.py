@@ -15,11 +15,21 @@ class Waker:
         self._epoll.register(descriptor, 0)
         self._epoll.register(self._heard, EPOLLIN)
         self.armed = False
+        self._watched: int | None = None
 
     def arm(self, armed: bool = True) -> None:
         self.armed = armed
         with suppress(OSError, ValueError):  # Another thread may have closed the link.
             self._epoll.modify(self._descriptor, armed * (EPOLLIN | EPOLLONESHOT))
+
+    def watch(self, descriptor: int | None) -> None:
+        """It also rings when this one is readable, until it is given another or None."""
+        with suppress(OSError):  # It may have been closed.
+            if self._watched is not None:
+                self._epoll.unregister(self._watched)
+        self._watched = descriptor
+        if descriptor is not None:
+            self._epoll.register(descriptor, EPOLLIN)
 
     def ring(self) -> None:
         with suppress(OSError):

@@ -12,7 +12,7 @@ from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.wire import messages as m
 from gridlink.wire.report import Pace, RankReport, merge_wait_edges, restore_repeated_shards
-from gridlink.wire.status import Cause, Status
+from gridlink.wire.status import Cause, Status, Timing
 
 _REST = 0.25
 """Between surveys, for every hundred brokers or fewer."""
@@ -230,12 +230,17 @@ def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
         first.unplanned |= report.unplanned
         first.uncommitted |= report.uncommitted
         first.reason = first.reason or report.reason
-        first.parting, first.timing = first.parting or report.parting, first.timing or report.timing
+        first.parting = first.parting or report.parting
         first.poll = first.poll or report.poll
-        first.speed = first.speed or report.speed
+        if _seconds(report.timing) > _seconds(first.timing):  # A rank tells only one holder.
+            first.timing, first.speed = report.timing, report.speed
         if report.wait and (first.wait is None or report.wait.ticket > first.wait.ticket):
             first.wait = report.wait
     return merged
+
+
+def _seconds(timing: Timing | None) -> float:
+    return timing.computing + timing.waiting + timing.inside if timing else -1
 
 
 def _causes(roots: list[Root]) -> dict[tuple[str, str], Cause]:
