@@ -70,7 +70,7 @@ def a_put_of_the_last_life_reaches_far_just_before_that_of_the_next(world):
 @case(one_way(), without.packets_go_before_the_commit, "^unsaved")
 def a_consumer_waits_on_its_route_for_a_piece_that_only_far_has(world):
     world.start()
-    ocean = after(world, OCEAN, "put", 3)
+    ocean = after(world, OCEAN, "put", 8)  # Its credit shows that the lane has been dialled.
     with holding(world, m.Stored, _to(ocean)) as answers:
         expect(lambda: answers)
         sleep(1)
@@ -211,9 +211,9 @@ def a_new_life_repeats_the_last_read(world):
     world.finish()
 
 
-_SYNCED = {"durability": "disk"}
+_ON_DISK = {"durability": "disk"}
 """Only there does a confirmation not move the cursor."""
-_ANXIOUS = one_way(air={"delivery": "bundled", "max_behind": 2}, resumes=("last",), run=_SYNCED)
+_ANXIOUS = one_way(air={"delivery": "bundled", "max_behind": 2}, resumes=("last",), run=_ON_DISK)
 
 
 @case(_ANXIOUS, without.release_follows_the_notes, "StepReleased")
@@ -453,7 +453,7 @@ def a_put_by_the_log_is_sent_again_after_later_puts_have_taken_slots(world):
 _KNOWING = one_way(resumes=("next",), timeouts=(None,))
 
 
-_KNOWING_SYNCED = one_way(resumes=("next",), timeouts=(None,), run=_SYNCED)
+_KNOWING_SYNCED = one_way(resumes=("next",), timeouts=(None,), run=_ON_DISK)
 
 
 @case(_KNOWING_SYNCED, without.a_new_life_s_word_vouches_for_old_reads, "would skip")

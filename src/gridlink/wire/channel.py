@@ -87,6 +87,22 @@ class Channel:
             if data is None:
                 return []
             raise ConnectionResetError("closed by the other end")
+        if not (read or self._held or self.gate) and (end := len(data)) > _HEAD:
+            length, size, digest = _unpack(data)
+            if (start := _HEAD + length) + size == end:  # Just one frame, as is usual.
+                try:
+                    message = _decode(data[_HEAD:start])
+                except Exception:
+                    return self._split(data, read)
+                if not size and digest == _NO_DIGEST:
+                    return [(message, None)]
+                if self._spares is not None:
+                    body = Body(np.frombuffer(data, np.uint8, size, start).copy())
+                    if body.digest == digest:
+                        return [(message, body)]
+        return self._split(data, read)
+
+    def _split(self, data: Any, read: Read | None) -> list[Received]:
         if held := self._held:
             held += data
             data = held
@@ -109,8 +125,10 @@ class Channel:
                 first = memoryview(data[at : (at := min(end, at + size))])
                 body = Body(self._memory_for(message, size), digest)
                 self._partial = message, PartialBody(body, first)
-                with suppress(ConnectionResetError):  # The next look finds the end again.
+                try:
                     found += self._read_body(read)
+                except ConnectionResetError:  # The next look finds the end again.
+                    break
             else:
                 found.append((message, None))
         if held:
