@@ -340,6 +340,13 @@ gridlink_status gridlink_checkpoint(gridlink_link *link, int64_t t) {
     return gridlink_call(NULL, NULL, "checkpoint", "(O&L)", handle_of, link, (long long)t);
 }
 
+gridlink_status gridlink_checkpoint_nowait(gridlink_link *link, int64_t t,
+                                           gridlink_receipt *receipt) {
+    *receipt = 0;
+    return gridlink_call(take_integer, receipt, "checkpoint_nowait", "(O&L)", handle_of, link,
+                         (long long)t);
+}
+
 gridlink_status gridlink_end_time(gridlink_link *link, int64_t *t) {
     return gridlink_call(take_integer, t, "end_time", "(O&)", handle_of, link);
 }

@@ -542,11 +542,17 @@ contains
     checkpoint_due_int64 = due /= 0
   end function
 
-  subroutine checkpoint_int64(link, t, status)
+  !> With `receipt` it returns before the checkpoint is saved.
+  subroutine checkpoint_int64(link, t, status, receipt)
     class(gridlink_link), intent(in) :: link
     integer(int64), intent(in) :: t
     integer, intent(out), optional :: status
-    call settle(c_checkpoint(link%handle, t), status)
+    type(gridlink_receipt), intent(out), optional :: receipt
+    if (present(receipt)) then
+      call settle(c_checkpoint_nowait(link%handle, t, receipt%number), status)
+    else
+      call settle(c_checkpoint(link%handle, t), status)
+    end if
   end subroutine
 
   integer(int64) function restart_time(link, status)
@@ -609,11 +615,12 @@ contains
     checkpoint_due_int32 = link%checkpoint_due(int(t, int64), status)
   end function
 
-  subroutine checkpoint_int32(link, t, status)
+  subroutine checkpoint_int32(link, t, status, receipt)
     class(gridlink_link), intent(in) :: link
     integer(int32), intent(in) :: t
     integer, intent(out), optional :: status
-    call link%checkpoint(int(t, int64), status)
+    type(gridlink_receipt), intent(out), optional :: receipt
+    call link%checkpoint(int(t, int64), status, receipt)
   end subroutine
 
   integer(c_int) function given(value, default)

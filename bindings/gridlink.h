@@ -159,7 +159,7 @@ GRIDLINK_CHECKED gridlink_close(gridlink_link **link);
 
 /* More on puts and gets --------------------------------------------------------------------- */
 
-/* Stands for a put on its way to the brokers. It may be copied or dropped, and is never freed. */
+/* Stands for a put or checkpoint on its way. It may be copied or dropped, and is never freed. */
 typedef int64_t gridlink_receipt;
 
 /* Copies the fields, and returns before they are saved. */
@@ -212,6 +212,9 @@ GRIDLINK_CHECKED gridlink_abort(gridlink_link **link, const char *reason);
 GRIDLINK_CHECKED gridlink_due(gridlink_link *link, const char *name, int64_t t, bool *due);
 GRIDLINK_CHECKED gridlink_checkpoint_due(gridlink_link *link, int64_t t, bool *due);
 GRIDLINK_CHECKED gridlink_checkpoint(gridlink_link *link, int64_t t);
+/* Returns before it is saved. gridlink_wait, the next checkpoint and close each finish it. */
+GRIDLINK_CHECKED gridlink_checkpoint_nowait(gridlink_link *link, int64_t t,
+                                            gridlink_receipt *receipt);
 GRIDLINK_CHECKED gridlink_restart_time(gridlink_link *link, int64_t *t);
 GRIDLINK_CHECKED gridlink_end_time(gridlink_link *link, int64_t *t);
 GRIDLINK_CHECKED gridlink_next_time(gridlink_link *link, const char *name, int64_t *t);

@@ -201,6 +201,14 @@ module gridlink_c
       integer(c_int64_t), value :: t
     end function
 
+    integer(c_int) function c_checkpoint_nowait(link, t, receipt) &
+        bind(c, name="gridlink_checkpoint_nowait")
+      import
+      type(c_ptr), value :: link
+      integer(c_int64_t), value :: t
+      integer(c_int64_t), intent(out) :: receipt
+    end function
+
     integer(c_int) function c_next_time(link, name, t) bind(c, name="gridlink_next_time")
       import
       type(c_ptr), value :: link

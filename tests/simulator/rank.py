@@ -26,7 +26,7 @@ class Rank(Process):
         self.superseded = self.finished = False
         self.returns = False
         """It has ended, and its next life is on its way."""
-        self._getting = None
+        self._getting = self._unredeemed = None
         self.generation = 0
         self.born, self._saved_before = world.clock.now, self._referee.saved[key]
         Thread(self, self._live)
@@ -90,11 +90,8 @@ class Rank(Process):
         start = min(firsts.values())
         for time in range(start, scenario.steps):
             if every and time % every == 0 and time > start:
-                self._referee.offers_checkpoint(self.key, time)
-                self._call(link.checkpoint, time)
-                if not self.superseded:
-                    self._referee.checkpointed(self.key, time)
-                self._world.happened(self, "checkpoint", time)
+                self._checkpoint(time)
+            self._perhaps_redeem()
             for name, first in firsts.items():
                 if time >= first and link.due(name, time):
                     self._put(time) if name == OUTPUT else self._get(name, time)
@@ -103,6 +100,29 @@ class Rank(Process):
             sleep(self._random.uniform(0, 2 * scenario.pace) if self._spec.outputs else 1e-3)
         if self.key[0] == "archive" and self._referee.needs((*self.key, INPUT)):
             self._read_past_the_end(max(firsts[INPUT], scenario.steps))
+
+    def _checkpoint(self, time):
+        self._referee.offers_checkpoint(self.key, time)
+        wait = self._world.scenario.awaits_checkpoints
+        receipt = self._call(self.link.checkpoint, time, wait)
+        if self._unredeemed:
+            self._checkpointed(self._unredeemed[0])
+        if wait:
+            self._checkpointed(time)
+        else:
+            self._unredeemed = time, receipt
+            self._world.happened(self, "began checkpoint", time)
+
+    def _perhaps_redeem(self):
+        if self._unredeemed and self._random.random() < 0.2:
+            self._call(self._unredeemed[1].wait)
+            self._checkpointed(self._unredeemed[0])
+
+    def _checkpointed(self, time):
+        self._unredeemed = None
+        if not self.superseded:
+            self._referee.checkpointed(self.key, time)
+        self._world.happened(self, "checkpoint", time)
 
     def _put(self, time):
         piece = *self.key, time

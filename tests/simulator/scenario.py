@@ -85,6 +85,8 @@ class Scenario:
     """Where a new life may begin reading: at `next_time`, or at its last read, or after that."""
     waits: tuple[bool, ...] = (True, False)
     """Whether a put waits."""
+    awaits_checkpoints: bool = True
+    """Or else a rank goes on for some steps before it asks for the receipt, if it ever does."""
     timeouts: tuple[float | None, ...] = (None, None, 0.002, 0.3)
     """For a get's first try."""
     guest: ComponentSpec | None = None

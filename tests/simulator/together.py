@@ -63,6 +63,9 @@ class Historian(Referee):
     def offers_checkpoint(self, rank, time):
         self._marks[rank].add(time)
 
+    def checkpointed(self, rank, time):
+        """`told` knows what is complete."""
+
     def standing(self):
         return set(self._stands)
 
@@ -117,9 +120,8 @@ class Inexact(Rank):
         firsts = {n: start if every else self._call(link.next_time, n) for n in self._spec.inputs}
         for time in range(start, scenario.steps):
             if every and time % every == 0 and time > start:
-                self._referee.offers_checkpoint(self.key, time)
-                self._call(link.checkpoint, time)
-                self._world.happened(self, "checkpoint", time)
+                self._checkpoint(time)
+            self._perhaps_redeem()
             self._referee.told = max(self._call(lambda: link.restart_time), self._referee.told)
             if self._spec.outputs:
                 self._put(time)

@@ -1,17 +1,19 @@
 """A rank's checkpoint: what must come before it, and telling the holders and the coordinator."""
 
 from collections.abc import Mapping
+from typing import Any
 
 from gridlink.client.getting.input import Input
 from gridlink.client.getting.merged_input import MergedInput
+from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
 from gridlink.client.putting.output import Output
 from gridlink.config.spec import ComponentSpec, RunSpec
-from gridlink.errors import UsageError
+from gridlink.errors import GridlinkError, NotSaved, UsageError
 from gridlink.wire import messages as m
 
 
-def check(
+def require_due(
     run: RunSpec,
     component: str,
     spec: ComponentSpec,
@@ -36,11 +38,59 @@ def check(
         raise UsageError(f'{call}("{name}", t={first}) has to come first.')
 
 
-def take(session: Session, time: int) -> None:
-    """The last rank of a shard to take it tells the coordinator, for all of them."""
-    if time > session.restart_time:
-        write = m.Checkpoint(time, session.restart_time)
-        if lives := session.wait(session.submit(write, m.CheckpointStored)).lives:
-            mark = m.CommitCheckpoint(0, session.component, session.rank, session.life, time, lives)
-            complete = session.request(mark, m.CommitCheckpointReply).restart_time
-            session.restart_time = max(session.restart_time, complete)
+class Checkpoint:
+    """One that is on its way. Whichever thread hears the holders' answer takes the next step.
+
+    The last rank of a shard to take it tells the coordinator, for all of them.
+    """
+
+    def __init__(self, session: Session, time: int) -> None:
+        self._session, self.time = session, time
+        self._call: PendingCall[Any] | None = None
+        self._error: GridlinkError | None = None
+        if time > session.restart_time:
+            self._tell_holders()
+
+    @property
+    def is_pending(self) -> bool:
+        """Until it is saved, or its caller has been told that it has failed for good."""
+        return self._call is not None and self._error is None
+
+    def finish(self) -> None:
+        """If this fails, the checkpoint is given up."""
+        while self._call:
+            self._session.wait(self._call)
+
+    def redeem(self) -> None:
+        """As `finish`, for one that did not wait. Its model has gone on, so after `NotSaved` or
+        an interrupt it stays on its way."""
+        if self._error:
+            raise self._error
+        while call := self._call:
+            try:
+                self._session.wait_until(call, None, keeps=True)
+            except GridlinkError as error:
+                self._session.drop(call)
+                if isinstance(error, NotSaved):
+                    self._tell_holders()
+                else:
+                    self._error = error
+                raise
+
+    def _tell_holders(self) -> None:
+        session = self._session
+        self._call = session.submit(
+            m.Checkpoint(self.time, session.restart_time), m.CheckpointStored
+        )
+        self._call.answered = self._answered
+
+    def _answered(self) -> None:
+        assert self._call is not None
+        session, reply, self._call = self._session, self._call.reply, None
+        if isinstance(reply, m.CommitCheckpointReply):
+            session.restart_time = max(session.restart_time, reply.restart_time)
+        elif isinstance(reply, m.CheckpointStored) and reply.lives:
+            who = session.component, session.rank, session.life
+            commit = m.CommitCheckpoint(0, *who, self.time, reply.lives)
+            self._call = session.submit(commit, m.CommitCheckpointReply)
+            self._call.answered = self._answered

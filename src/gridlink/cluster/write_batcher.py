@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from gridlink.cluster.store.interface import MAX_WRITES, Store
-from gridlink.wire.env import Env, Timer
+from gridlink.wire.env import Env, Timer, gathering_time
 
 LEADER = "leader"
 REPLACING = "replacing"
@@ -34,6 +34,7 @@ class WriteBatcher:
         self._urgent: list[Callable[[], None]] = []
         self.busy_since: float | None = None
         """When the batch that is being committed left."""
+        self._took = 0.0
         self._alarm = Timer(env, self._commit)
 
     def load(self, prefix: str, kind: type[Any]) -> dict[str, Any]:
@@ -54,9 +55,9 @@ class WriteBatcher:
         self._alarm.set(self.pace)
 
     def hurry(self, action: Callable[[], None]) -> None:
-        """As `after`, for what a model waits for: with no pause, and ahead of the broadcast."""
+        """As `after`, for what a model waits for: with little pause, and before the broadcast."""
         self._urgent.append(action)
-        self._alarm.set()
+        self._alarm.set(gathering_time(self._took))
 
     def replace_all(self, records: dict[str, Any]) -> None:
         """And end this term, so that the next one reads them. Half of them count as none."""
@@ -85,7 +86,7 @@ class WriteBatcher:
         batch = {key: _encoded(self._dirty[key]) for key in order}
         after, self._after, self._dirty = self._after, [], {}
         urgent, self._urgent = self._urgent, []
-        self.busy_since = self._env.now()
+        self.busy_since = began = self._env.now()
 
         def swap() -> bool:
             parts = (order[at : at + MAX_WRITES] for at in range(0, len(order), MAX_WRITES))
@@ -103,7 +104,7 @@ class WriteBatcher:
                 return
             if not done:
                 return self._deposed()
-            self.busy_since = None
+            self.busy_since, self._took = None, self._env.now() - began
             self.committed.update(batch)
             self._alarm.set(0 if self._urgent else self.pace)
             for action in urgent:

@@ -93,6 +93,11 @@ class Env(Protocol):
     def exit(self) -> None: ...
 
 
+def gathering_time(last_write: float) -> float:
+    """For how long a write waits for others to share it. One that just misses it waits for two."""
+    return min(last_write / 16, 0.05)
+
+
 class Timer:
     """Runs an action once, after the delay that it was first set to or a far shorter one."""
 

@@ -13,7 +13,16 @@ int main(void) {
         bool due;
         gridlink_check(gridlink_checkpoint_due(link, t, &due));
         if (due) {
-            gridlink_check(gridlink_checkpoint(link, t));
+            gridlink_receipt receipt;
+            int64_t complete;
+            if (t == 31 * 86400) {
+                gridlink_check(gridlink_checkpoint(link, t));
+            } else { /* Close finishes a job's last. */
+                gridlink_check(gridlink_checkpoint_nowait(link, t, &receipt));
+                if (t < end) gridlink_check(gridlink_wait(receipt));
+            }
+            gridlink_check(gridlink_restart_time(link, &complete));
+            if (t < end && complete != t) return 1;
             printf("day %d\n", (int)(t / 86400));
         }
     }

@@ -223,6 +223,10 @@ def checkpoint(joined: int, t: int) -> None:
     _live(joined).link.checkpoint(t)
 
 
+def checkpoint_nowait(joined: int, t: int) -> int:
+    return _live(joined).begin_checkpoint(t)
+
+
 def end_time(joined: int) -> int:
     if not (end := _live(joined).link.run.end):
         raise errors.UsageError("the run file gives no run.end.")

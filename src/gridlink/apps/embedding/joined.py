@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gridlink import Frame, Link
+from gridlink import Frame, Link, Receipt
 from gridlink.apps.embedding import receipts
 from gridlink.apps.embedding.views import set_truths, shaped, view
 from gridlink.errors import UsageError
@@ -94,8 +94,8 @@ class Joined:
         self.link = link
         self._truth = truth
         self._bundles: dict[str, _Bundle] = {}
-        self._receipts: dict[str, int] = {}
-        """Of each output's last put, if that did not wait."""
+        self._receipts: dict[str | None, int] = {}
+        """Of each output's last put, and under None of the last checkpoint, if it did not wait."""
         self._last: dict[str, _Read] = {}
 
     def put(self, output: str, t: int, fields: list[Field], wait: bool) -> int:
@@ -112,6 +112,12 @@ class Joined:
             self.link.put(output, t, arrays)
         else:
             receipt = self.link.put(output, t, arrays, wait=False)
+        return self._numbered(output, receipt)
+
+    def begin_checkpoint(self, t: int) -> int:
+        return self._numbered(None, self.link.checkpoint(t, wait=False))
+
+    def _numbered(self, output: str | None, receipt: Receipt | None) -> int:
         if earlier := self._receipts.pop(output, 0):
             receipts.forget_if_saved(earlier)
         if receipt:

@@ -8,7 +8,7 @@ from gridlink.errors import GridlinkError, UsageError
 
 _numbers = count(1)
 _unsaved: dict[int, Receipt] = {}
-"""Those whose put is in flight or has failed. Any other number stands for a saved put."""
+"""Those whose call is in flight or has failed. Any other number stands for a saved one."""
 
 
 def issue(receipt: Receipt) -> int:
@@ -18,7 +18,7 @@ def issue(receipt: Receipt) -> int:
 
 def wait(number: int) -> None:
     if number <= 0:
-        raise UsageError("this receipt is not from a put that began.")
+        raise UsageError("this receipt is not from a put or checkpoint that began.")
     if receipt := _unsaved.get(number):
         receipt.wait()
         _unsaved.pop(number, None)

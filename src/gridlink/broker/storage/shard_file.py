@@ -6,8 +6,8 @@ in MessagePack, padded to a block. Other files hold only blobs. The newest log i
 
 A record is written once the one before is on disk. So only the last can be torn, and it counts only
 if its blobs are whole. A bad record that has a sound one after it has rotted. What precedes it then
-lacks writes that were acknowledged, so the disk has no state at all. No write is acknowledged while
-its record is the last: an empty one follows, and vouches for it.
+lacks writes that were acknowledged, so the disk has no state at all. No write but a checkpoint is
+acknowledged while its record is the last: an empty one follows, and vouches for it.
 """
 
 import logging

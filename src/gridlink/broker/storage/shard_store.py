@@ -21,7 +21,8 @@ from gridlink.broker.storage.changes import Changes, replay
 from gridlink.broker.storage.shard_file import Record, read_log
 from gridlink.plan import disk_use
 from gridlink.wire.body import Body, Buffer
-from gridlink.wire.env import Env, Timer
+from gridlink.wire.env import Env, Timer, gathering_time
+from gridlink.wire.messages import Checkpoint, LogEntry
 from gridlink.wire.records import DiskState, Witnessed
 
 log = logging.getLogger(__name__)
@@ -102,7 +103,7 @@ class ShardStore:
         self._loose: list[Blob] = []
         self._waiting: list[Callable[[], None]] = []
         self._busy = self._erased = self._checking = self._full = False
-        self._began = 0.0, 0
+        self._began, self._took, self._must_vouch = (0.0, 0), 0.0, False
         self._count_files_at = 0.0
         self._timer = Timer(env, self._write)
 
@@ -190,7 +191,24 @@ class ShardStore:
         self._state = state
         if then:
             self._waiting.append(then)
+            self._must_vouch = True
         self._timer.set(RETRY if self.error else 0)
+
+    def sync(
+        self, state: ShardState, entry: LogEntry, durable: bool, then: Callable[[], None]
+    ) -> None:
+        """As `append`, for an entry whose rank waits.
+
+        Ranks whose checkpoints come close together share a write, which the last of them begins.
+        No record need vouch for it. Should it rot, the disk lacks a checkpoint that the
+        coordinator knows to be complete, and is not used.
+        """
+        if durable or not isinstance(entry.write, Checkpoint):
+            return self.append(state, then)
+        last = state.marked_lives(entry.component, entry.write.time)
+        self._state = state
+        self._waiting.append(then)
+        self._timer.set(RETRY if self.error else 0 if last else gathering_time(self._took))
 
     def spill(self, blobs: list[Blob], then: Callable[[], None]) -> None:
         """Write out blobs that no state of this holder names yet."""
@@ -316,8 +334,9 @@ class ShardStore:
         if loose:
             batch.add_blobs(_distinct(self._unwritten(loose)))
         named = self._add_changes(batch, state) if state and not loose else None
-        if named is not None and waiting:
+        if named is not None and self._must_vouch:
             self._vouch(batch, self._end)
+        self._must_vouch = False  # A write that fails is followed by a snapshot, which vouches.
         snapshot = False
         if state and named is None:
             named, snapshot = self._add_snapshot(batch, state), True
@@ -341,6 +360,7 @@ class ShardStore:
                 return abandon()
             self._busy, self.error, self._penalty, self._room_needed = False, "", _FAILING, 0
             self._files |= batch.sizes
+            self._took = self._env.now() - self._began[0]
             if snapshot:
                 self._log, self._places = batch.records, batch.records[0].places
                 self.unread, self._unmovable = False, set()

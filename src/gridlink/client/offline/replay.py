@@ -212,8 +212,9 @@ class ReplayLink(Link):
         self._next[input] = time + coupling.input.every  # No handler runs after this.
         return frame
 
-    def checkpoint(self, t: Any) -> None:
+    def checkpoint(self, t: Any, wait: bool = True) -> Any:
         self._restart_time = max(self._restart_time, model_time(self.run, t))
+        return None if wait else Receipt(lambda: None)
 
     @property
     def restart_time(self) -> int:
