@@ -15,7 +15,7 @@ turn too. [three-designs-of-the-step.md](three-designs-of-the-step.md) chose gra
 | Who reads other frames? | Give the socket back; or read them natively and queue them | Queue them. One queue keeps the order. No call matches until Python has handled the frame before it |
 | When is a grant made? | At the join; or after each call that Python serves | After each. Then revoking is always right, and the next call grants again |
 | How does near get the digest? | A ring in the segment, with a futex; or a message on a second Unix socket | The message. Near's writer is a line like far's, so no C is added, and a put that does not wait needs no thread on a futex. It costs a descriptor for each rank |
-| Slow and full disks? | Teach the threads; or leave them to the gate | The gate. After 0.1 s the rank asks far to trace its put as before, and far invites no offers until both disks are prompt |
+| Slow and full disks? | Teach the threads; or leave them to the gate | The gate. After 0.6 s the rank asks far to trace its put as before, and far invites no offers until both disks are prompt |
 | Months? | A list of times in each grant | Not built. A grant for such an output is for one put, so every second put is Python's |
 
 A file of digests was written anew after 32 appends, with two syncs of its folder, while puts waited. Now Python makes the next file, of up to
@@ -26,6 +26,7 @@ A file of digests was written anew after 32 appends, with two syncs of its folde
 - "With one writer for each disk, the last record prevails." True of one disk, but a power cut merges two, and one that lagged may end with an offer that never
   stood (`either_disk_prevails`). So each digest carries its precedence.
 - Far's digest is written while the piece lands. If the file changes meanwhile, neither file has it in the end (`file_lacks_landing`). The thread now writes it again.
+- A rank first gave up on its offer after 0.1 s. On disks that take 0.25 s, each step then waited for three writes in place of two.
 - A frozen rank's line kept an ended epoch's pieces in memory. The simulator's audit of memory found that at once.
 - The simulator had never had digests. With `--traced` it reads both disks at each commit. Of five missing rules, 60 random seeds found only two.
   The others need a put to land inside the turn that seals, or the like, and have scripts.
@@ -57,4 +58,18 @@ So that went, with the lending of sockets for one body: 470 lines of C, for 110 
 | `fat`, `durability = "disk"` | 195, 254, 229 | 199, 228, 237 |
 | `fat`, TLS | 76.1, 74.0, 72.4 | 83.1, 85.1, 81.2 |
 
-Only TLS lost.
+Only TLS lost, since its threads now gave up the GIL twice for each 512 KiB. With stretches of 4 MiB it took 55.2, 47.8 and 48.2, in a later sitting.
+
+## A patient writer: not kept
+
+With 977 ranks on 32 cores, a write held 1.7 digests. So the writer was made to wait for the step's other ranks, for a bounded time
+([the patch](paths/patient-digest-writer.patch)). The guess was that one disk's synced writes limit that job. They do not.
+
+| Longest wait | Whole job, 977 ranks | Its brokers' processor time |
+| --- | --- | --- |
+| None | 89.0, 83.8, 83.6 | 1125, 978, 981 |
+| 3 ms | 93.3, 86.9, 90.5 | 972, 936, 939 |
+| 8 ms | 92.2, 88.5, 84.8 | 943, 906, 897 |
+| 30 ms | 88.6, 84.0, 83.7 | 934, 905, 901 |
+
+`small` took 4.6, 4.2 and 4.3 without it, and 4.2, 4.2 and 4.1 with it. It saves 3% of all processor time and no wall time, which does not pay for a timer.

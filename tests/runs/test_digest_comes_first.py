@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 import time
-from itertools import count
+from itertools import count, islice
 
 import pytest
 
@@ -12,6 +12,7 @@ import gridlink
 from gridlink.broker.disk import FolderDisk
 from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.client import admin
+from gridlink.client.net.offers import Offers
 from gridlink.wire.segment import RankSegment
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.runs.mishaps import cut_power, stored
@@ -98,7 +99,8 @@ def assert_compared(ocean):
 @pytest.mark.parametrize("holder", [0, 1], ids=["near", "far"])
 @pytest.mark.parametrize("by_the_log", [False, True])
 def test_a_put_returns_only_once_each_disk_has_its_digest(begin, monkeypatch, by_the_log, holder):
-    monkeypatch.setattr(RankSegment, "throttled", by_the_log)
+    if by_the_log:
+        monkeypatch.setattr(RankSegment, "take_slot", lambda *_: -1)
     run, ocean, _ = begin()
     name, generation = run.holders("ocean")[holder], run.status().generation
     spoil(run, "slow", name)
@@ -109,6 +111,29 @@ def test_a_put_returns_only_once_each_disk_has_its_digest(begin, monkeypatch, by
         was_slow |= time.monotonic() - began >= 1
         assert t in log.read(generation, 0).puts.get("ocean 0 out", ()) or was_slow
         began = time.monotonic()
+
+
+def test_native_threads_answer_usual_puts_and_again_after_a_failover(story, monkeypatch):
+    """They go through several files, and both disks then have every digest."""
+    native, real, times = [], Offers.stored, count(0, 10)
+
+    def stored(offers, put, answer):
+        native.append(not answer.traced)
+        real(offers, put, answer)
+
+    monkeypatch.setattr(Offers, "stored", stored)
+    run = story(pair(), brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    for kills in (True, False):
+        native.clear()
+        wait_until(lambda: exchange(ocean, air, *islice(times, 20)) or sum(native) > 150)
+        if kills:
+            run.kill_broker(run.holders("ocean")[1])
+    made, holders = set(range(0, next(times), 10)), run.holders("ocean")
+    cut_power(run, [ocean, air])
+    for name in holders:
+        log = DigestLog(None, FolderDisk(run.folder.data_dir(name), ".digests"), "b1")
+        assert set(log.read(0, 0).puts["ocean 0 out"]) == made
 
 
 @pytest.mark.parametrize("holder", [0, 1], ids=["near", "far"])

@@ -14,6 +14,7 @@ from tests.simulator import faults, tracing
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.mutations import around
 from tests.simulator.scripting import (
+    AIR,
     HOME,
     OCEAN,
     after,
@@ -60,6 +61,23 @@ def test_usual_puts_are_granted_and_are_so_again_after(mishap):
         assert audit.checks > 40
 
     play(one_way(traces=True, steps=48, waits=(True,)), story)
+
+
+def test_python_confirms_one_get_of_each_attachment(monkeypatch):
+    epochs = []
+
+    @around(FarHolder, "_confirm_life")
+    def count(real, far, peer, call, body):
+        epochs.extend([call.epoch] * (call.shard == "b4"))
+        real(far, peer, call, body)
+
+    def story(world):
+        after(world, AIR, "get", 6)
+        faults.destroy_broker(world, world.placements()["b4"].far.name)
+
+    count(monkeypatch)
+    play(one_way(), story)
+    assert epochs == [1, 2]
 
 
 def test_a_put_whose_offer_is_never_answered_is_left_to_far():

@@ -110,7 +110,7 @@ static PyTypeObject QueueType = {
 
 typedef struct Line Line;
 static void say(Line *line, const char *bytes, size_t size);
-static void serve_ready(int epoll, int milliseconds);
+static void serve_ready(int epoll);
 
 #include "digest_writer.h"
 #include "grants.h"

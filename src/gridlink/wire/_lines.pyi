@@ -19,9 +19,6 @@ class Queue:
 class Writer:
     """`run` is a loop over `wait`, `begin`, a write and `end`. It is paused at first."""
 
-    patience: float
-    """The seconds for which `wait` lets the entries of one step's puts gather."""
-
     def __new__(cls, queue: Queue, number: int, block: int, /) -> Self: ...
     @property
     def number(self) -> int: ...

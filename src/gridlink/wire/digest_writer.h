@@ -4,7 +4,7 @@
  * length and digest, a MessagePack array of them, and zeros to the end of a block.
  */
 
-enum { PAGE = 4096, RECORD_HEAD = 4 + DIGEST, ARRAY_HEAD = 5, LONGEST_ANSWER = 96, TALLIES = 64 };
+enum { PAGE = 4096, RECORD_HEAD = 4 + DIGEST, ARRAY_HEAD = 5, LONGEST_ANSWER = 96 };
 
 typedef struct { char *data; size_t size, room; } Bytes;
 typedef struct { int file; long end, full; char path[PATH_MAX]; } Log;
@@ -21,15 +21,13 @@ typedef struct {
     Queue *queue;
     long number, block;
     long added, begun, written, awaited; /* entries. Python is told of the one that is awaited */
-    long urgent;                         /* the last after which no more are expected */
-    struct { int64_t time; long count; } tallies[TALLIES]; /* of the latest step's entries, by output */
     long abandoned;                      /* the last that went to an earlier file */
     Bytes entries, answers, due;
     pthread_mutex_t answering; /* held while `due` names lines */
     Log log, next_log;
-    double began, patience;
+    double began;
     int epoll, bell, lines, error;
-    bool active, asleep, gathering, closed, full;
+    bool active, asleep, closed, full;
 } Writer;
 
 static void append(Bytes *bytes, const void *more, size_t size) {
@@ -39,7 +37,7 @@ static void append(Bytes *bytes, const void *more, size_t size) {
 }
 
 static void unlock_and_rouse(Writer *self, bool urgent) {
-    bool rings = self->asleep && (self->closed || (self->active && (self->gathering ? self->urgent : self->added) > self->begun));
+    bool rings = self->asleep && (self->closed || (self->active && self->added > self->begun));
     self->asleep &= !rings;
     unlock(self->queue, urgent);
     if (rings) eventfd_write(self->bell, 1);
@@ -101,21 +99,14 @@ static int write_record(const Log *log, const char *record, size_t size) {
     return own.st_ino == named.st_ino && own.st_dev == named.st_dev ? 0 : ENOENT;
 }
 
-static double monotonic(void) {
-    struct timespec now;
-    return clock_gettime(CLOCK_MONOTONIC, &now), now.tv_sec + 1e-9 * now.tv_nsec;
-}
-
-/* Serves its own lines until it is time to write. False once it never will be. */
+/* Serves its own lines until there is something to write. False once there never will be. */
 static bool await_entries(Writer *self) {
-    for (double until = 0, now;; serve_ready(self->epoll, self->gathering ? ceil(1000 * (until - now)) : -1)) {
-        now = monotonic(), lock(self->queue);
-        if (!self->gathering) until = now + self->patience;
-        bool some = self->active && self->added > self->begun, over = self->closed && !self->lines;
-        bool due = some && (self->urgent > self->begun || now >= until);
-        self->asleep = !due && !over, self->gathering = some && !due;
+    for (;; serve_ready(self->epoll)) {
+        lock(self->queue);
+        bool ready = self->active && self->added > self->begun, over = self->closed && !self->lines;
+        self->asleep = !ready && !over;
         unlock(self->queue, false);
-        if (due || over) return due;
+        if (ready || over) return ready;
     }
 }
 
@@ -130,7 +121,9 @@ static PyObject *writer_open(Writer *self, PyObject *unused) {
 static PyObject *writer_run(Writer *self, PyObject *unused) {
     Py_BEGIN_ALLOW_THREADS
     for (size_t size; await_entries(self);) {
-        char *record = begin_write(self, monotonic(), &size);
+        struct timespec now;
+        clock_gettime(CLOCK_MONOTONIC, &now);
+        char *record = begin_write(self, now.tv_sec + 1e-9 * now.tv_nsec, &size);
         if (record) end_write(self, size, write_record(&self->log, record, size));
         free(record);
     }
@@ -221,7 +214,6 @@ static PyTypeObject WriterType = {
                                   {NULL}},
     .tp_members = (PyMemberDef[]){{"number", T_LONG, offsetof(Writer, number), READONLY},
                                   {"written", T_LONG, offsetof(Writer, written), READONLY},
-                                  {"patience", T_DOUBLE, offsetof(Writer, patience), 0},
                                   {"began", T_DOUBLE, offsetof(Writer, began), READONLY},
                                   {"error", T_INT, offsetof(Writer, error), READONLY},
                                   {"full", T_BOOL, offsetof(Writer, full), READONLY},

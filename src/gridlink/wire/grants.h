@@ -8,7 +8,6 @@ typedef struct {
     PyObject *parts; /* which own the spans */
     Span start, end, answer_start, answer_end, entry;
     int64_t first, last, stride;
-    unsigned long output, ranks;
     long round, untaken; /* how many calls it has put into the queue, in which of its rounds */
 } Grant;
 
@@ -60,8 +59,5 @@ static long add_entry(Writer *writer, const Grant *grant, const Call *call) {
     memcpy(rest + 1, &(uint64_t){htobe64(call->time)}, 8);
     memcpy(rest + LONGEST_NUMBER + 2, call->digest.data, KEPT_DIGEST);
     append(&writer->entries, grant->entry.data, grant->entry.size), append(&writer->entries, rest, sizeof rest);
-    __auto_type tally = writer->tallies + grant->output % TALLIES;
-    tally->count = tally->time == call->time ? tally->count + 1 : 1, tally->time = call->time;
-    if ((size_t)tally->count >= grant->ranks) writer->urgent = writer->added + 1;
     return ++writer->added;
 }

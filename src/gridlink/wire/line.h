@@ -140,17 +140,17 @@ static void read_line(Line *self, char *bounce) {
         await_rest(self->socket, self->part == BODY ? self->lacking : 0, &self->awaited);
 }
 
-static void serve_ready(int epoll, int milliseconds) {
+static void serve_ready(int epoll) {
     _Alignas(LINE) char bounce[BOUNCE];
     struct epoll_event events[MOST_EVENTS];
-    for (int k = 0, count = epoll_wait(epoll, events, MOST_EVENTS, milliseconds); k < count; k++)
+    for (int k = 0, count = epoll_wait(epoll, events, MOST_EVENTS, -1); k < count; k++)
         if (events[k].data.ptr) read_line(events[k].data.ptr, bounce);
 }
 
 static PyObject *serve(PyObject *module, PyObject *lines) {
     int epoll = PyObject_AsFileDescriptor(lines);
     if (epoll < 0) return NULL;
-    for (PyEval_SaveThread();;) serve_ready(epoll, -1);
+    for (PyEval_SaveThread();;) serve_ready(epoll);
 }
 
 static PyObject *line_connect(Line *self, PyObject *args) {
@@ -178,9 +178,9 @@ static PyObject *line_send(Line *self, PyObject *bytes) {
 
 static PyObject *line_allow(Line *self, PyObject *parts) {
     Grant new = {parts}, old = {0};
-    if (!PyArg_ParseTuple(parts, "y#y#y#y#y#LLLkk", &new.start.data, &new.start.size, &new.end.data, &new.end.size,
+    if (!PyArg_ParseTuple(parts, "y#y#y#y#y#LLL", &new.start.data, &new.start.size, &new.end.data, &new.end.size,
                           &new.answer_start.data, &new.answer_start.size, &new.answer_end.data, &new.answer_end.size,
-                          &new.entry.data, &new.entry.size, &new.first, &new.last, &new.stride, &new.output, &new.ranks))
+                          &new.entry.data, &new.entry.size, &new.first, &new.last, &new.stride))
         return NULL;
     if (sizeof(Header) + new.answer_start.size + LONGEST_NUMBER + new.answer_end.size > LONGEST_ANSWER ||
         (new.entry.size && !self->writer))

@@ -10,10 +10,6 @@ from gridlink.broker.net.poller import Poller
 from gridlink.wire._lines import serve
 from gridlink.wire.lines import Lines, Writer
 
-_PATIENCE = 0.008
-"""Where ranks take turns on a core, their puts come one by one, and each would have its own write.
-So a writer waits up to so many seconds for the rest. See journal/native-lines.md."""
-
 
 class LineThreads:
     def __init__(self, poller: Poller) -> None:
@@ -21,7 +17,6 @@ class LineThreads:
         self.lines = Lines(bell)
         self._readers, self._lent = [epoll() for _ in range(max(1, poller.threads))], 0
         self._writers: dict[Writer, int] = {}
-        self._patience = 0 if poller.threads else _PATIENCE
         poller.begin_turn.append(self.lines.take_in)
         poller.add_bell(bell)
 
@@ -36,7 +31,7 @@ class LineThreads:
     def run(self, writer: Writer) -> int:
         """Gives the epoll for the lines that the writer reads itself."""
         if (lines := self._writers.get(writer)) is None:
-            lines, writer.patience = writer.open(), self._patience
+            lines = writer.open()
             _start("digests", self._write, Writer.run, writer)
             self._writers[writer] = lines
         return lines

@@ -38,6 +38,7 @@ class DigestGate:
         self._here, self._there = _Progress(epoch.context.me.name), _Progress(epoch.partner.name)
         self._puts: list[m.PutDigest] = []
         self._behind_puts: list[Action] = []
+        self._waited = 0.0
         self._number = self._seen = self._reports = 0
         self._sent: deque[tuple[m.NoteDigests, list[Action]]] = deque()
         self._sender, self._overdue = epoch.timer(self._send), epoch.timer(self.let_go)
@@ -48,8 +49,10 @@ class DigestGate:
         """Whether a put may simply wait for both disks, with no word between the holders."""
         return all(d.written and not (d.slow or d.lags_from) for d in (self._here, self._there))
 
-    def note(self, put: m.PutDigest) -> None:
+    def note(self, put: m.PutDigest, waited: float) -> None:
+        """Its rank has `waited` for the disks already, which then have so much less time."""
         self._puts.append(put)
+        self._waited = max(self._waited, waited)
         self._sender.set()
 
     def after(self, action: Action) -> None:
@@ -67,7 +70,8 @@ class DigestGate:
     def _send(self) -> None:
         epoch = self._epoch
         self._number += 1
-        note = m.NoteDigests(epoch.shard, epoch.number, self._number, epoch.env.now(), self._puts)
+        began, self._waited = epoch.env.now() - self._waited, 0.0
+        note = m.NoteDigests(epoch.shard, epoch.number, self._number, began, self._puts)
         self._sent.append((note, self._behind_puts))
         self._puts, self._behind_puts = [], []
         self._near.send(note)

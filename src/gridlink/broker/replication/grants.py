@@ -4,7 +4,6 @@ import logging
 from collections.abc import Callable
 from functools import partial
 from typing import Any
-from zlib import crc32
 
 from msgspec.structs import replace
 
@@ -44,9 +43,7 @@ class FarGrants:
         stride = stream.period if isinstance(stream.period, int) else -m.ANY
         answer = m.Stored(0, traced=log is None, invites=log is not None and stride > 0)
         entry = log.entry(output, session.attachment) if log else b""
-        line.grant(
-            Grant(like, answer, 2, stride, entry, _company(self._epoch, session, put.output))
-        )
+        line.grant(Grant(like, answer, 2, stride, entry))
 
     def reads(self, session: RankSession, call: m.ConfirmLife, first: int) -> None:
         if line := self._line(session):
@@ -91,11 +88,5 @@ def open_offers(
     session.offers = peer
     for output in epoch.view.specs[call.component].outputs:
         like = m.Offer(output, 0, b"", shard=call.shard, epoch=call.epoch)
-        entry = digests.entry((*rank, output), attachment)
-        line.grant(Grant(like, m.Okay(0), entry=entry, company=_company(epoch, session, output)))
+        line.grant(Grant(like, m.Okay(0), entry=digests.entry((*rank, output), attachment)))
     peer.send(m.Okay(0))
-
-
-def _company(epoch: ShardEpoch, session: RankSession, output: str) -> tuple[int, int]:
-    name = f"{session.component} {output}"
-    return crc32(name.encode()), len(epoch.state.members.get(session.component, ()))
