@@ -4,10 +4,11 @@ import netCDF4
 import numpy as np
 import pytest
 
-from gridlink.config.runfile import load
+from gridlink import ConfigError
 from tests.apps.half_written import half_written
 from tests.harness import gridlink_command, results
 from tests.runs.stories import INDEX, globe
+from tests.runs.test_edits import edit
 
 DAY = 86400
 SEA = globe(6, 4, mask=INDEX >= 6)
@@ -36,14 +37,15 @@ def put(ocean, days):
 
 
 @pytest.mark.parametrize("ranks", [2, 4, 7])
-def test_the_new_ranks_finish_its_days_and_its_month(start_run, ranks):
+def test_the_old_ranks_finish_its_days_and_new_ones_its_month(start_run, ranks):
     run = half_written(start_run, text(4), "own_cells")
-    run.file.write_text(text(ranks))
-    run.spec = load(run.file)
-    with run.up().join("ocean", grid=SEA) as ocean:
-        processes = archivers(run)
-        put(ocean, range(12, 28))
-    results(processes)
+    with pytest.raises(ConfigError, match="only some ranks of archiver"):
+        edit(run, text(3)).up()
+    for count, days in (4, range(12, 14)), (ranks, range(14, 28)):
+        with edit(run, text(count)).up().join("ocean", grid=SEA) as ocean:
+            processes = archivers(run)
+            put(ocean, days)
+        results(processes), run.down()
     names = [f"sea_2030-02-{day:02}.nc" for day in range(1, 29)]
     for name, value in (*zip(names, range(28), strict=True), ("monthly/sea_2030-02.nc", 13.5)):
         with netCDF4.Dataset(run.dir / "archive" / name) as file:

@@ -121,6 +121,10 @@ def test_after_0_4_0_readers_wait_for_a_stand_in_that_passes_for_a_model(tmp_pat
     whole, first = job(tmp_path, "whole", paths, *rest), job(tmp_path, "chain", paths[:1], *rest)
     as_left_by_0_4(tmp_path / "chain")
     later = job(tmp_path, "chain", paths, *rest)
+    if later.returncode:  # Only its gets wait, so the model may have put before it was stopped.
+        assert "rewind, or finish the job" in later.stderr and not reads_in(later.stdout)
+        subprocess.run(gridlink_command("rewind", "--dir", tmp_path / "chain"), check=True)
+        later = job(tmp_path, "chain", paths, *rest)
     assert not later.returncode, later.stderr
     assert len(reads_in(whole.stdout)) == 16
     assert reads_in(first.stdout + later.stdout) == reads_in(whole.stdout)

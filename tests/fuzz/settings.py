@@ -20,7 +20,7 @@ from gridlink.config.coupling import couplings, inputs_of
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.description import describe
 from gridlink.config.earlier_fields import Progress, Reads
-from gridlink.config.edits import edited, other_edits, with_settings
+from gridlink.config.edits import edited, other_edits, refuse_at_sight, with_settings
 from gridlink.config.runfile import parse
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
@@ -199,15 +199,16 @@ def edits(folder):
             oldest = {
                 key: c.round_up(now - 7200) for key, c in couplings(stored.components).items()
             }
-            repeated = {each for each in streams if dice.random() < 0.1}
             period = cut_period(stored)
             cuts = range(period, now + period, period) if period else range(0)
             reads = {key: Reads(time, time, time) for key, time in oldest.items()}
             archivers = {n for n, s in run.components.items() if own_program(s) == "archive"}
-            progress = Progress(dict.fromkeys(streams, now), repeated, reads, cuts, archivers, {})
+            progress = Progress(dict.fromkeys(streams, now), reads, cuts, archivers, {})
             try:
+                refuse_at_sight(stored, run)
                 after = edited(stored, run, progress)
             except ConfigError:
+                word = "refused"
                 continue
             assert not other_edits(_usable(folder, after), run), "the next job would edit it again"
             _usable(folder, with_settings(after, run))

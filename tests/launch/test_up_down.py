@@ -166,15 +166,15 @@ def test_a_stray_is_ended_though_an_earlier_process_had_its_pid(start_run):
     with_pids_of_its_own(start_run(RUN, up=False), ENDS_TWO_STRAYS)
 
 
-def test_a_resumed_run_may_not_change_its_couplings_or_lose_brokers(start_run):
+def test_a_resumed_run_may_not_change_its_beginning_or_lose_brokers(start_run):
     run = start_run(RUN)
     run.file.write_text(RUN.replace("60s", "5s"))
     assert "gridlink down" in cli("up", run.file, "--dir", run.dir).stderr
     run.down()
     assert "data of 3 brokers" in cli("up", run.file, "--dir", run.dir, "--brokers", 2).stderr
-    run.file.write_text(RUN.replace("every = 10", "every = 20"))
+    run.file.write_text("run.begin = 20\n" + RUN)
     refused = cli("up", run.file, "--dir", run.dir)
-    assert "components.ocean.outputs.surface.every was 10 and is now 20" in refused.stderr
+    assert "run.begin was 0 and is now 20" in refused.stderr
     assert refused.returncode == 1
     assert not pids(run)
 

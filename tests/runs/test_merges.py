@@ -329,7 +329,9 @@ def test_a_merge_has_the_same_bits_after_a_change_of_ranks(story):
         producer.close()
     run.down()
 
-    run.file.write_text(run.file.read_text().replace("1\ncheckpoint", "3\ncheckpoint"))
+    run.file.write_text(
+        run.file.read_text().replace("1\ncheckpoint", '3\nreplay = "keep-first"\ncheckpoint')
+    )
     done = cli("up", run.file, "--dir", run.dir, "--redecompose", "--simulate-machines")
     assert done.returncode == 0, done.stderr
     for name, grid in grids.items():

@@ -6,16 +6,19 @@ import pytest
 from gridlink import ConfigError, Grid
 from gridlink.launch import local
 from gridlink.launch.rewind import rewind
-from tests.runs.stories import INDEX, globe, model, put, table, values
+from tests.runs.stories import INDEX, check, globe, model, put, table, values
+from tests.runs.test_edits import edit
 
 COASTS = [INDEX >= 6, (INDEX >= 3) & (INDEX < 12), INDEX % 6 > 0]
 """With the second, the northern ranks have only cells that are masked now."""
 CUTS = {"checkpoint_every": 20}
-AIR = globe(5, 3, west=7)
+AIR = globe(5, 3, np.arange(15).reshape(3, 5) > 1, west=7)
 WAYS = {
     "plain": {},
     "filled": {"fill": "nearest"},
     "smooth": {"method": "bilinear"},
+    "sloped": {"method": "conservative2"},
+    "strayed": {"strays": "nearest", "normalize": "cell"},
     "counted": {"budget": True, "normalize": "cell"},
 }
 
@@ -100,14 +103,33 @@ def test_an_open_mean_outlasts_two_coasts_a_rewind_and_a_plain_restart(story, gr
 
 
 def test_the_ranks_may_change_with_the_coast_and_after_it(story):
-    from tests.runs.test_edits import edit
-
     run = story(with_a_mean(3))
     for job, (mask, ranks) in enumerate(zip(COASTS, [2, 3, 1], strict=True)):
         put_job(oceans(run, mask), 20 * job), run.link("air").checkpoint(20 * job + 20)
         run.down(), local.up(edit(run, with_a_mean(ranks)).spec, run.folder, remask=job < 2)
     oceans(run, COASTS[2])
     check_mean(run.link("air").get("ocean", 60))
+
+
+def test_a_lagged_merge_of_land_and_sea_is_whole_across_the_seam_and_a_failover(story):
+    text = "".join(model(name, puts=True, **CUTS) for name in ("ocean", "land")) + model(
+        "air", **CUTS
+    )
+    for name in "ocean", "land":
+        text += f'inputs.in.merge.{name} = {{ from = "{name}.out", lag = 10 }}\n'
+    run = story(text, brokers=4)
+    for job, mask in enumerate(COASTS):
+        land, air = run.link("land", grid=globe(6, 4, ~mask)), run.link("air", broker="b1")
+        ranks = [*oceans(run, mask), (land, INDEX)]
+        if job == 2:
+            run.holders("ocean"), run.holders("land"), run.kill_broker(run.holders("air")[0])
+        put_job(ranks, 20 * job)
+        for t in range(max(10, 20 * job), 20 * job + 20, 10):
+            check(frame := air.get("in", t), t - 10)
+            np.testing.assert_allclose(frame.fraction("x"), 1)
+        air.checkpoint(20 * job + 20)
+        if job < 2:
+            remask(run)
 
 
 def test_only_the_mask_may_change_and_a_wrong_one_can_be_put_right(story):

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from gridlink import ConfigError
+from gridlink.client import admin
 from gridlink.launch.rewind import branch, rewind
 from tests.runs.stories import model, put, read
 from tests.runs.test_edits import edit
@@ -43,6 +44,12 @@ def test_a_branch_may_begin_before_an_edit(story):
     job(run := edited_wrongly(story), 60), run.down()
     branch(run.folder, (child := story(RIGHT, up=False)).folder, 40)
     assert has_its_mean(child)
+
+
+def test_a_consumer_that_was_detached_since_stays_so(story):
+    admin.detach((run := edited_wrongly(story)).folder, "air")
+    run.down(), rewind(run.folder, 40)
+    put(run.up().link("ocean"), *range(40, 400, 10))
 
 
 def test_a_cut_whose_state_was_removed_is_refused(story):

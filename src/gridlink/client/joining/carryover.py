@@ -15,7 +15,7 @@ from gridlink.config.edits import is_same_input
 from gridlink.config.spec import OutputSpec, RunSpec
 from gridlink.config.times.periods import count_due
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Ints
+from gridlink.grids.arrays import Ints, distinct
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
@@ -131,7 +131,7 @@ class _Heir:
             return
         own = np.zeros(len(cells), bool)  # A halo may always have differed from its owner's cells.
         own[share.places.ravel()[slice(None) if share.halo is None else ~share.halo]] = True
-        for owner in np.unique(owners[own & (owners >= 0)]).tolist():
+        for owner in distinct(owners[own]).tolist():
             old = self._old(owner).registration.grids[grid].cells
             if not _are_alike(
                 cells.take(own & (owners == owner)), old, carried.remasks and not obstacle
@@ -152,7 +152,7 @@ class _Heir:
             ]
             if feeds:
                 adopted = [r for r in self.carried.files if r % self._spec.ranks == self._rank]
-                sources = {*np.unique(owners[self.registration.rows(grid, False)]).tolist()} - {-1}
+                sources = distinct(owners[self.registration.rows(grid, False)]).tolist()
                 olds = {rank: self._old(rank).registration for rank in {*adopted, *sources}}
                 self.registration = with_seams(
                     self.registration, grids.get(grid), feeds, olds, adopted, self.carried.remasks
@@ -164,7 +164,7 @@ class _Heir:
             return KeptStream(carried.beginning_of(self._before, output), b"", {})
         index, owners = self.registration.rows(output.grid, True), self._owners.get(output.grid)
         sources, digests, outline, lost = _Sources(), None, carried.streams[name], {}
-        for owner in () if owners is None else np.setdiff1d(owners[index], [-1]).tolist():
+        for owner in () if owners is None else distinct(owners[index]).tolist():
             old = self._old(owner)
             source = old.streams[name]
             if np.array_equal(old.registration.rows(output.grid, True), index):

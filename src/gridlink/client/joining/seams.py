@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Ints
+from gridlink.grids.arrays import Ints, distinct
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.plan.registration import Registration, grid_label
@@ -38,7 +38,7 @@ def with_seams(
     """For one grid. `olds` are the `adopted` ranks, and those that had this rank's cells."""
     name = feeds[0].now.output.grid
     used = {feed.now.key: [*_cells_by_seam(feed, own, olds.values())] for feed in feeds}
-    wanted = np.unique(np.concatenate([cells for each in used.values() for cells in each]))
+    wanted = distinct(np.concatenate([cells for each in used.values() for cells in each]))
     if grid is not None and grid.held is None:
         wanted = wanted[~grid.mask.ravel()[wanted]]
     else:  # The rank cannot tell a cell that is masked from one that has gone to another rank.

@@ -77,6 +77,8 @@ def has_moved(stored_run: StoredRun) -> bool:
             for input, cursor in member.cursors.items():
                 coupling = view.couplings.get(f"{name}.{input}")
                 began = carried.standing.cursors.get(input) if carried else None
+                if cursor.early > (carried.standing.early.get(input, 0) if carried else 0):
+                    return True
                 if coupling and cursor.unread > (began[1] if began else coupling.first):
                     return True
     return False

@@ -72,8 +72,15 @@ class StoredRun:
         self._copies: dict[bytes, list[tuple[FolderDisk, str, Place]]] = {}
 
     def succeeding(self, later: "StoredRun") -> "StoredRun":
-        """An earlier state that goes on in place of the `later` keeps its rewinds and counts."""
+        """An earlier state that goes on in place of the `later` keeps its rewinds and counts.
+
+        Whoever has been detached since stays so.
+        """
         self.view.set("run", later.view.run)
+        for name in self.view.spec.components.keys() & later.view.spec.components.keys():
+            if not later.view.components[name].is_fed:
+                record = replace(self.view.components[name], detached=True, detaching={})
+                self.view.set(f"component/{name}", record)
         self.last_life, self.edits, self.epochs = later.last_life, later.edits, later.epochs
         return self
 
