@@ -33,6 +33,10 @@ client's and the broker's own code, so the checks see only ranks.
 `tests/runs/test_remask.py` compares lagged reads, bit for bit, with those of producers that kept each mask. Which ranks will change is not known
 before they join, so `--remask` plans every input that has saved steps at least twice.
 
+A monthly job of 4 + 4 ranks and an archiver took 4.3 to 4.6 s with `--remask` and 4.6 to 5.3 s without, on 2,592 cells. On a million cells
+it took 12 to 15 s against 5 s (three jobs each, on an overloaded machine). There the edit takes 0.7 s of processor time, and a rank's share of
+it took 0.53 s. Sorting in place of `np.unique` has since brought that to 0.13 s.
+
 ## Periods and lags
 
 The first idea was to carry a total only if it is exactly a new window, and else to refuse. But a lagged mean is unread at every cut, so its
