@@ -240,4 +240,15 @@ CASES = [
     flaw("offers", "file_lacks_offers", "each disk"),
     flaw("offers", "file_lacks_landing", "each disk"),
     flaw("offers", "either_disk_prevails", "both disks"),
+    # Rule 26
+    Case("backlog", "backlog", "BROKERS=4 STEPS=2"),
+    Case("backlog", "longer_backlog", "BROKERS=3 STEPS=3"),
+    flaw("backlog", "partial_source", LOST),
+    flaw("backlog", "lender_lets_go", "two disks"),
+    flaw("backlog", "last_lender_only", LOST),
+    flaw("backlog", "last_put_behind", LOST),
+    flaw("backlog", "early_checkpoint", "two disks"),
+    flaw("backlog", "settle_unwritten", "two disks"),
+    flaw("backlog", "down_counts_partial", "two disks"),
+    flaw("backlog", "trust_partial_disk", LOST),
 ]
