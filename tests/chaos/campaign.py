@@ -26,7 +26,7 @@ CHAOS = [
     "--bulky --behind 1 --hasty --durability disk --tls --fortran ice viewer",
 ]
 STORIES = [
-    "ambushes equal_pieces merges_under_faults",
+    "ambushes equal_pieces merges_under_faults backlogs",
     "lost_notes untold_checkpoint disk_use limits_and_threads stuck_disk interrupts absent_holders",
 ]
 LOSSES = "slurm_losses lost_shares"

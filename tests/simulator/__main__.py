@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from math import inf
 
-from tests.simulator import months, nemesis, sickness, together, tracing, variety
+from tests.simulator import backlogs, months, nemesis, sickness, together, tracing, variety
 from tests.simulator.clock import Breach
 
 KINDS = {
@@ -21,10 +21,11 @@ KINDS = {
     "together": "the models are inexact, and recover together",
     "traced": "the holders write digests, and native threads are late",
     "months": "checkpoints, windows and lags are months",
+    "behind": "backlogs are copied slowly, behind the puts",
 }
 MIX = [
     (),
-    (),
+    ("behind",),
     ("together",),
     *[("varied",)] * 3,
     ("traced",),
@@ -46,6 +47,7 @@ def simulate(kinds, seed, trace=None):
     source = together if "together" in kinds else source
     source = tracing if "traced" in kinds else source
     source = months if "months" in kinds else source
+    source = backlogs if "behind" in kinds else source
     return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 
 

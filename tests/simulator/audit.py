@@ -44,10 +44,16 @@ def readable(broker, shard):
     replica = broker.node.replicas.get(shard)
     try:
         for blob in _held(replica) if replica else ():
-            replica.store.reader(blob)()
+            if blob.is_at_hand or not _may_be_partial(replica):
+                replica.store.reader(blob)()
     except Unreadable:
         return False
     return True
+
+
+def _may_be_partial(replica):
+    me, placement, transfer = replica._context.me, replica.placement, replica._transfer
+    return placement and me not in placement.whole and (placement.partial or transfer)
 
 
 def _held(replica):

@@ -7,7 +7,7 @@ from unittest.mock import Mock, patch
 from gridlink.broker import epoch
 from gridlink.broker.exchange import read_server
 from gridlink.broker.node import Node
-from gridlink.broker.replication import state_transfer
+from gridlink.broker.replication import backlog, state_transfer
 from gridlink.broker.storage import digest_log
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.client import direct
@@ -44,6 +44,7 @@ def thresholds(scenario):
         stack.enter_context(patch.multiple(digest_log, FEWEST_BLOCKS=4, MOST_BLOCKS=8))
         if scenario.as_if_large:
             stack.enter_context(patch.object(state_transfer, "WINDOW", 200))
+            stack.enter_context(patch.multiple(backlog, LARGE=0, WINDOW=200))
             stack.enter_context(patch.multiple(epoch, ALONE=0, SHARED=0))
             stack.enter_context(patch.multiple(rank_rows, GAIN=0, LEAST_BYTES=-(1 << 20)))
             stack.enter_context(patch.object(read_server, "WINDOW", 3))

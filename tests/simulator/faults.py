@@ -8,7 +8,10 @@ from math import inf
 from greenlet import getcurrent
 
 from gridlink import errors
+from gridlink.broker.state.blob import Blob, MemoryBudget
+from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage import shard_file
+from gridlink.broker.storage.changes import replay
 from gridlink.client import admin
 from gridlink.wire.records import NEVER
 from tests.simulator.clock import Breach, sleep, until
@@ -243,7 +246,11 @@ def _stop(world):
 
 def _stamp(disk, shard):
     log = shard_file.read_log(disk, shard, disk.files().get(shard, {}))
-    return log[-1].state.stamp if log else (0, 0)
+    if not log:
+        return 0, 0
+    places = {digest for record in log for digest in record.places}
+    blobs = freeze(replay(log, partial(Blob, MemoryBudget(0))))[1]
+    return log[-1].state.stamp if all(blob.digest in places for blob in blobs) else (0, 0)
 
 
 def _generation(world):

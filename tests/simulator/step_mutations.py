@@ -108,7 +108,7 @@ def seal_takes_commits_and_then_closes(real, near, rank):
 
 
 @around(Joiner, "__init__")
-def newcomer_merges(real, joiner, context, placement, store, old, copied_ahead, seeded, made):
+def newcomer_merges(real, joiner, context, placement, store, old, seeded, made):
     def merged(state):
         for component, rank, member in state.everyone():
             if own := old and old.member(component, rank):
@@ -117,7 +117,7 @@ def newcomer_merges(real, joiner, context, placement, store, old, copied_ahead, 
                         member.streams[name] = stream
         seeded(state)
 
-    real(joiner, context, placement, store, old, copied_ahead, merged, made)
+    real(joiner, context, placement, store, old, merged, made)
 
 
 @around(_Words, "swap")

@@ -5,6 +5,7 @@ import random
 import msgspec
 import pytest
 
+from gridlink.broker.replication.backlog import BacklogCopy
 from gridlink.broker.state.blob import Blob, MemoryBudget, Place
 from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage import shard_file
@@ -23,16 +24,24 @@ def contents(state):
 @pytest.mark.parametrize("seed", range(12))
 def test_each_record_brings_the_log_to_the_holders_state(monkeypatch, seed):
     add_changes, records = ShardStore._add_changes, []
+    begin_copy, to_come = BacklogCopy.__init__, {}
+
+    def noting(copy, epoch, finished):
+        key = epoch.store, epoch.number
+        to_come[key] = {b.digest for b in freeze(epoch.state)[1] if not b.is_at_hand}
+        begin_copy(copy, epoch, lambda: (to_come.pop(key), finished()))
 
     def checked(store, batch, state):
         if (blobs := add_changes(store, batch, state)) is not None:
             log = [*store._log, *batch.records]
             found = replay(log, lambda digest, size: Blob(MemoryBudget(0), digest, size))
             assert contents(found) == contents(state)
-            assert {b.digest for b in freeze(found)[1]} <= {d for r in log for d in r.places}
+            named = {b.digest for b in freeze(found)[1]} - to_come.get((store, state.epoch), set())
+            assert named <= {d for r in log for d in r.places}
             records.append(log[-1])
         return blobs
 
+    monkeypatch.setattr(BacklogCopy, "__init__", noting)
     monkeypatch.setattr(ShardStore, "_add_changes", checked)
     for attempt in range(seed, 1000, 12):
         simulate(attempt)

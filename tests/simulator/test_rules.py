@@ -264,7 +264,7 @@ def source_has_rotted_and_only_a_third_broker_has_the_steps(world):
     world.rotted = True
 
     def is_spares(end, _):
-        return end.process.card.holder == world.placements()[HOME].spare
+        return end.process.card.holder in world.placements()[HOME].spares
 
     with holding(world, m.BlobData, is_spares) as lent:  # So the source asks its partner in vain.
         for name in world.names:

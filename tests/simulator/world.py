@@ -169,18 +169,22 @@ class World:
     def whole(self):
         """Whether every shard is served by two live holders."""
         return all(
-            p.active and all(self.brokers[h.name].card.life == h.life for h in p.holders)
+            p.settled and all(self.brokers[h.name].card.life == h.life for h in p.holders)
             for p in self.placements().values()
         ) and all(self.brokers[h.name].alive for p in self.placements().values() for h in p.holders)
 
     def can_lose(self, name):
         """Whether every shard would still have a copy."""
-        return all(
-            any(holder.name != name and self.sound(holder, placement.shard) for holder in pair)
-            for placement in self.placements().values()
-            for pair in (placement.complete, placement.holders)
-            if pair
-        )
+
+        def survives(placement):
+            def is_left(holder):
+                return holder.name != name and self.sound(holder, placement.shard)
+
+            lent = all(map(is_left, placement.lenders))
+            pairs = placement.complete if lent else placement.whole, placement.holders
+            return all(any(map(is_left, pair)) for pair in pairs if pair)
+
+        return all(map(survives, self.placements().values()))
 
     def trouble(self, text):
         """Note that a fault begins. Returns the function that notes its end."""

@@ -5,13 +5,14 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from math import inf
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 from gridlink.broker.context import Context
 from gridlink.broker.sessions import Sessions
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.scrubber import Scrubber
-from gridlink.broker.storage.shard_store import RETRY, ReadFailed, ShardStore, Unreadable
+from gridlink.broker.storage.shard_store import RETRY, ReadFailed, ShardStore, Unreadable, succeeds
 from gridlink.broker.storage.write_ahead import WriteAhead
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -56,6 +57,9 @@ class ShardEpoch:
         """To be told the number of each write that is known to be on both disks."""
         self.note_fold: Callable[[str, int], None] = lambda *_: None
         """To be told the coupling and rank of each batch of pieces that has been folded."""
+        self.fetch_first: Callable[[Sequence[Blob], Callable[[], None]], bool] | None = None
+        """At a partial holder. True if some blobs have yet to come, and it will call back."""
+        self._served: Mapping[bytes, Blob] = {}
         self._timers: list[Timer] = []
         self._prune_at = 0
         self._repairs: dict[bytes, list[Callable[[Buffer | None], None]]] = {}
@@ -125,6 +129,9 @@ class ShardEpoch:
         anew from the partner. If that has not helped, the job fails with `Unreadable`.
         A read that merely fails proves no damage, and is tried until it or the partner succeeds.
         """
+        again = partial(self.compute, pool, blobs, job, done, failed)
+        if self.fetch_first and self.fetch_first(blobs, again):
+            return
         readers = [self.store.reader(blob) for blob in blobs]
         size = sum(inf if blob.data is None else blob.size for blob in blobs)
         where = "turn" if pool == "compute" and 0 < size <= self.brief else pool
@@ -132,8 +139,6 @@ class ShardEpoch:
         def finished(result: T) -> None:
             if not self.sealed:
                 done(result)
-
-        again = partial(self.compute, pool, blobs, job, done, failed)
 
         def repaired(error: Unreadable | ReadFailed, data: Buffer | None) -> None:
             blamed = self.context.me.life in self.placement.damaged
@@ -192,22 +197,22 @@ class ShardEpoch:
         peer.send(m.GetBlobs(self.shard, self.number, digests))
 
     def _lack(self, peer: Peer, lack: m.GetBlobs, _: None) -> None:
-        send_blobs(self.context, self.store, peer, lack, freeze(self.state)[1])
+        def rotten(blob: Blob) -> bool:
+            if self.placement.partial == self.partner.name and not self.sealed:
+                self._read(blob)
+            return True
+
+        if not all(digest in self._served for digest in lack.digests):
+            self._served = WeakValueDictionary(at_hand(freeze(self.state)[1]))
+        send_from(self.context, self.store, peer, lack, self._served, rotten)
 
     def _fill(self, _: Peer, fill: m.BlobData, body: Body | None) -> None:
         for repaired in self._repairs.pop(fill.digest, []):
             repaired(body.data if body and body.digest == fill.digest else None)
 
 
-def send_blobs(
-    context: Context, store: ShardStore, peer: Peer, lack: m.GetBlobs, blobs: Sequence[Blob]
-) -> None:
-    wanted = set(lack.digests)
-    send_from(context, store, peer, lack, at_hand(b for b in blobs if b.digest in wanted))
-
-
 def at_hand(blobs: Iterable[Blob]) -> dict[bytes, Blob]:
-    return {blob.digest: blob for blob in blobs if blob.data is not None or blob.place}
+    return {blob.digest: blob for blob in blobs if blob.is_at_hand}
 
 
 def send_from(
@@ -216,10 +221,12 @@ def send_from(
     peer: Peer,
     lack: m.GetBlobs,
     known: Mapping[bytes, Blob],
+    rotten: Callable[[Blob], bool] = lambda _: True,
     start: int = 0,
 ) -> None:
+    """`rotten` is told of a blob that has rotted, and says whether the asker is to be told too."""
     if (rest := start + BLOBS_A_TURN) < len(lack.digests) and not peer.closed:
-        context.env.later(0, partial(send_from, context, store, peer, lack, known, rest))
+        context.env.later(0, partial(send_from, context, store, peer, lack, known, rotten, rest))
     for digest in lack.digests[start:rest]:
         fill = m.BlobData(lack.shard, lack.epoch, digest)
         if (blob := known.get(digest)) is None:
@@ -227,19 +234,57 @@ def send_from(
         elif blob.data is not None:
             peer.send(fill, Body(blob.data, digest))
         else:
-            _send_from_disk(context, store, peer, fill, store.reader(blob))
+            _send_from_disk(context, store, peer, fill, store.reader(blob), partial(rotten, blob))
 
 
 def _send_from_disk(
-    context: Context, store: ShardStore, peer: Peer, fill: m.BlobData, read: Callable[[], Buffer]
+    context: Context,
+    store: ShardStore,
+    peer: Peer,
+    fill: m.BlobData,
+    read: Callable[[], Buffer],
+    rotten: Callable[[], bool],
 ) -> None:
     """An empty answer lets the asker give a blob up, so a read that merely fails is tried again."""
 
     def failed(error: Exception) -> None:
         if isinstance(error, Unreadable):
-            peer.send(fill)
+            if rotten():
+                peer.send(fill)
         elif not peer.closed and context.view.placements[fill.shard].epoch == fill.epoch:
             store.cannot_read(error)
-            context.env.later(RETRY, partial(_send_from_disk, context, store, peer, fill, read))
+            again = partial(_send_from_disk, context, store, peer, fill, read, rotten)
+            context.env.later(RETRY, again)
 
     context.env.work("disk", read, lambda data: peer.send(fill, Body(data, fill.digest)), failed)
+
+
+def find_unreadable(
+    context: Context, store: ShardStore, blobs: list[Blob], then: Callable[[list[Blob]], None]
+) -> None:
+    _check_from(context, store, [blob for blob in blobs if blob.data is None], then, 0, [])
+
+
+def _check_from(
+    context: Context,
+    store: ShardStore,
+    blobs: list[Blob],
+    then: Callable[[list[Blob]], None],
+    start: int,
+    found: list[Blob],
+) -> None:
+    rest, go_on = start + BLOBS_A_TURN, partial(_check_from, context, store, blobs, then)
+    doubtful = [(blob, store.reader(blob)) for blob in blobs[start:rest]]
+
+    def unreadable() -> list[Blob]:
+        return [blob for blob, read in doubtful if not succeeds(read)]
+
+    def checked(more: list[Blob]) -> None:
+        found.extend(more)
+        go_on(rest, found) if rest < len(blobs) else then(found)
+
+    def failed(error: Exception) -> None:
+        store.cannot_read(error)
+        context.env.later(RETRY, partial(go_on, start, found))
+
+    context.env.work("disk", unreadable, checked, failed)

@@ -154,8 +154,8 @@ class Broadcaster:
     def _note_holders(self, placement: Placement) -> list[_Subscriber]:
         """Gives those that are to hear of the shard at once."""
         shard = placement.shard
-        holders = (*placement.holders, *placement.complete, placement.spare)
-        names = dict.fromkeys([shard, *(holder.name for holder in holders if holder)])
+        holders = (*placement.holders, *placement.keepers, *placement.spares)
+        names = dict.fromkeys([shard, *(holder.name for holder in holders)])
         subscribers = [self._subscriber(name) for name in names]
         for subscriber in subscribers:
             if shard not in subscriber.held:

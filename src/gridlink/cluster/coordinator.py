@@ -23,7 +23,6 @@ from gridlink.cluster.admission import (
     with_job,
 )
 from gridlink.cluster.agreement import Agreement, differs
-from gridlink.cluster.backlogs import Backlogs
 from gridlink.cluster.broadcast import Broadcaster
 from gridlink.cluster.changeover import Changeovers
 from gridlink.cluster.diagnosis.checkpoint_answers import CheckpointAnswers
@@ -90,7 +89,6 @@ class Coordinator:
         self._stopping = Stopping(self.view, records, self._brokers, self._publish)
         self._vacancies = Vacancies(self.view, self._brokers, self._registry, self._apart)
         self._checkpoints = CheckpointAnswers(env, spec, records, self._apart)
-        self._backlogs = Backlogs(self._brokers)
         self._disk_tests = DiskTests(self._brokers)
         self._namesakes = Namesakes(self._brokers, self.receive, spec.lost)
         half_rebuilt = bool(records.committed.get(REPLACING))
@@ -186,8 +184,6 @@ class Coordinator:
             earlier = self._broken.get(message.shard, message)
             self._broken[message.shard] = max(earlier, message, key=lambda b: (b.epoch, b.damaged))
             self._brokers.changed = True
-        elif isinstance(message, m.CopiedAhead):
-            self._backlogs.copied(broker, message)
         elif isinstance(message, m.TestDiskReply):
             self._disk_tests.tested(broker, message)
         elif isinstance(message, m.Suspect):
@@ -278,7 +274,7 @@ class Coordinator:
             return records_older_than(enlist.card.data_dir)
         for heard in enlist.placements:
             old = None if heard.shard in self._served else view.placements.get(heard.shard)
-            known = all(holder.name in self._brokers.known for holder in heard.complete)
+            known = all(holder.name in self._brokers.known for holder in heard.keepers)
             if old and known and (new := remembered(old, heard)):
                 log.warning("the records lack a move of shard %s; going by a holder", heard.shard)
                 self._place(new)
@@ -484,10 +480,11 @@ class Coordinator:
 
     def _holder_ready(self, broker: Broker, ready: m.Ready) -> None:
         placement = self.view.placements.get(ready.shard)
-        if placement is None or placement.active or placement.epoch != ready.epoch:
+        if placement is None or (placement.epoch, placement.active) != (ready.epoch, ready.settled):
             return
-        self._ready.setdefault(ready.shard, {})[broker.holder.life] = ready
-        self._activate(placement)
+        if placement.partial or not placement.active:
+            self._ready.setdefault(ready.shard, {})[broker.holder.life] = ready
+            self._activate(placement)
 
     def _activate(self, placement: Placement) -> None:
         """A source that cannot write counts only if the shard can leave it straight away."""
@@ -498,10 +495,18 @@ class Coordinator:
             placer = Placer(self.view, self._brokers, False)
             if not placer.can_leave_source(placement):
                 return
-        stored = any(each.stored for each in reports.values())
+        floor = (placement.epoch, 0) if any(each.stored for each in reports.values()) else (0, 0)
+        self._brokers.changed = True
+        if placement.active:
+            log.info("shard %s has two copies of its backlog again", placement.shard)
+            return self._place(replace(placement, partial="", lenders=(), floor=floor))
+        lacking = max(each.partial for each in reports.values())
+        earlier = (holder for holder in placement.keepers if holder not in placement.holders)
         active = replace(
             placement,
             active=True,
+            partial=lacking,
+            lenders=tuple(earlier) if lacking else (),
             complete=placement.holders,
             complete_epoch=placement.epoch,
             complete_in=placement.generation,
@@ -509,7 +514,7 @@ class Coordinator:
             traced=not placement.durable,
             lagging=(),
             lag_report=0,
-            floor=(placement.epoch, 0) if stored else (0, 0),
+            floor=placement.floor if placement.writes_later(lacking) else floor,
             acked=(0, 0),
             written_off=(),
             closed_at=NEVER,
@@ -517,7 +522,6 @@ class Coordinator:
         )
         self._place(active)
         self._served.add(placement.shard)
-        self._brokers.changed = True
 
     def _place(self, placement: Placement) -> None:
         self._ready.pop(placement.shard, None)
@@ -603,7 +607,7 @@ class Coordinator:
         view, brokers = self.view, self._brokers
         for shard in list(self._ready):
             self._activate(view.placements[shard])
-        placer, preparations = Placer(view, brokers, waited), (self._disk_tests, self._backlogs)
+        placer = Placer(view, brokers, waited)
         for shard, old in list(view.placements.items()):
             if not old.holders and not old.complete and brokers.growing:
                 brokers.changed = True
@@ -615,7 +619,7 @@ class Coordinator:
             reason = placer.reason(old, broken is not None)
             if reason and (new := placer.review(old, broken is not None)):
                 urgent = broken or self._stopping.request
-                if not urgent and any(each.delay(old, new) for each in preparations):
+                if not urgent and self._disk_tests.delay(old, new):
                     continue
                 if new.lost:
                     log.error("shard %s is lost: %s", shard, new.lost)
@@ -626,8 +630,7 @@ class Coordinator:
                     names = " and ".join(holder.name for holder in new.holders)
                     log.info("shard %s moves to %s, because %s", shard, names, reason)
                 self._place(new)
-        for each in preparations:
-            each.end_review()
+        self._disk_tests.end_review()
 
     def _retire_drained(self) -> None:
         deferred, self._deferred = self._deferred, []
@@ -651,7 +654,7 @@ class Coordinator:
 
     def _holds_any(self, name: str) -> bool:
         placements = self.view.placements.values()
-        return any(h.name == name for p in placements for h in (*p.holders, *p.complete))
+        return any(h.name == name for p in placements for h in (*p.holders, *p.keepers))
 
     def _tell_of_end(self) -> None:
         """A run has finished only once its steps are on two disks."""

@@ -126,7 +126,7 @@ class Generations:
     def _all_back(self) -> bool:
         """A broker that is being drained counts for as long as it holds a shard."""
         brokers = self._brokers
-        holding = {h.name for p in self._view.placements.values() for h in p.complete}
+        holding = {h.name for p in self._view.placements.values() for h in p.keepers}
         return not any(
             brokers.missing(name) and (name in holding or not record.draining)
             for name, record in brokers.known.items()

@@ -2,7 +2,8 @@
 
 Every new epoch is copied from a complete holder, which is one of its two. If no complete holder
 answers, the shard waits. Disks are turned to only when their memory is known to be gone, and a
-damaged copy only when no disk that may have a sound one is still away.
+damaged copy only when no disk that may have a sound one is still away. A partial holder counts only
+together with all its lenders.
 """
 
 from collections import Counter
@@ -45,7 +46,7 @@ class Placer:
         self._view, self._brokers, self._waited = view, brokers, waited
         placements = view.placements.values()
         self._load = Counter(h.name for p in placements for h in _guests(p))
-        self._moving = sum(not (p.active or p.lost or p.awaits) for p in placements)
+        self._moving = sum(not (p.settled or p.lost or p.awaits) for p in placements)
 
     def reason(self, old: Placement, broken: bool) -> str:
         """Why the shard needs a new epoch, if it does."""
@@ -138,7 +139,7 @@ class Placer:
         return [p for p in placements if name in p.awaits and name in self._away(p)]
 
     def _away(self, old: Placement) -> tuple[str, ...]:
-        """The complete holders whose disks have not been seen, and have not been given up."""
+        """The keepers whose disks have not been seen, and have not been given up."""
         brokers = self._brokers
 
         def unseen(holder: Holder) -> bool:
@@ -147,7 +148,7 @@ class Placer:
             unread = broker.holder != holder and broker.disks.get(old.shard) == UNREAD
             return unread and holder.name not in old.written_off
 
-        return tuple(holder.name for holder in old.complete if unseen(holder))
+        return tuple(dict.fromkeys(holder.name for holder in old.keepers if unseen(holder)))
 
     def _fault(self, placement: Placement, broken: bool) -> str:
         if placement.generation != self._view.run.generation:
@@ -157,21 +158,26 @@ class Placer:
     def _outage(self, placement: Placement) -> str:
         if not (holders := placement.holders):
             return "it has no holders"
-        lender = placement.spare if placement.last_resort and not placement.active else None
-        for holder in (*holders, lender) if lender else holders:
+        spares = placement.spares if placement.last_resort and not placement.active else ()
+        for holder in holders + spares:
             if not self._brokers.alive(holder):
                 return f"{holder.name} is gone or silent"
         return "its holders cannot reach each other" if self._brokers.estranged(*holders) else ""
 
     def _flaw(self, placement: Placement) -> str:
-        """Why a shard that works would be better off elsewhere."""
-        for holder in placement.holders:
+        """Why a shard that works would be better off elsewhere. It cannot leave its only source."""
+        copying = placement.active and placement.partial
+        movable = [h for h in placement.holders if not (copying and h in placement.whole)]
+        for holder in movable:
             if not self._brokers.fit(holder):
                 return f"{holder.name} is being drained or replaced, or its disk fails"
         if not placement.active:
             return ""
-        if avoided := [h.name for h in _guests(placement) if h.name in self._avoided]:
-            return f"{avoided[0]} {self._avoided[avoided[0]]}"
+        for holder in _guests(placement):
+            if holder in movable and holder.name in self._avoided:
+                return f"{holder.name} {self._avoided[holder.name]}"
+        if copying:
+            return ""
         if not self._suit(*placement.holders):
             return "its holders share a machine or a failure domain"
         if (home := self._home(placement)) is None:
@@ -269,9 +275,18 @@ class Placer:
         if not old.complete:
             return "empty", self._any_two(old)
         away = self._away(old)
-        if alive := [holder for holder in old.complete if brokers.alive(holder)]:
-            intact = [holder for holder in alive if holder.life not in old.damaged]
-            return "memory", self._best_first(old, intact if intact or away else alive)
+        alive = [holder for holder in old.complete if brokers.alive(holder)]
+        intact = [holder for holder in alive if holder.life not in old.damaged]
+        if whole := [holder for holder in intact if holder in old.whole]:
+            return "memory", self._best_first(old, whole)
+        lent = all(map(brokers.alive, old.lenders))
+        if intact and lent and not any(holder.life in old.damaged for holder in old.lenders):
+            return "memory", intact
+        if alive and away:
+            return "memory", []
+        # What a partial holder lacks is on its lenders' disks only if the shard was synced.
+        if usable := [holder for holder in alive if holder in old.whole or lent or old.synced]:
+            return "memory", self._best_first(old, usable)
         copies = {
             holder: state.stamp
             for holder, state in self._on_disk.get(old.shard, ())
@@ -295,7 +310,7 @@ class Placer:
             return "disk", []
         newest = max(copies.values(), default=None)
         sources = self._best_first(old, (h for h, stamp in copies.items() if stamp == newest))
-        emptied = all(map(brokers.gone, old.complete))
+        emptied = all(brokers.gone(holder) or holder in alive for holder in old.complete)
         if newest is not None and newest < acked:
             if away or not emptied:
                 return "disk", []
@@ -376,7 +391,7 @@ class Placer:
         def rank(holder: Holder) -> tuple[bool, bool, bool, bool, bool, int]:
             unfit, away = not self._brokers.fit(holder), holder.name != old.shard
             return (
-                holder.life in old.damaged,
+                holder.life in old.damaged or holder.name == old.partial,
                 unfit,
                 away,
                 holder.name in self._avoided,
@@ -411,13 +426,15 @@ class Placer:
 
     def _next(self, old: Placement, source: Holder, partner: Holder, start: Start) -> Placement:
         near, far = (partner, source) if partner.name == old.shard else (source, partner)
-        names = (h.name for h in old.complete if h.name not in (source.name, partner.name))
-        records = (self._brokers.known[name] for name in names)
-        spares = (record.card.holder for record in records if not record.given_up)
+        names = (h.name for h in old.keepers if h.name not in (source.name, partner.name))
+        records = (self._brokers.known[name] for name in dict.fromkeys(names))
+        spares = [record.card.holder for record in records if not record.given_up]
+        if start == "memory" and source.name == old.partial:  # Its lenders will do.
+            spares = [*filter(self._brokers.alive, spares)]
         run = self._view.spec
         new = replace(
             old,
-            spare=next(spares, None),
+            spares=tuple(spares),
             epoch=old.epoch + 1,
             generation=self._view.run.generation,
             far=far,
@@ -452,11 +469,14 @@ def can_replace(view: ClusterMetadata, brokers: Membership, name: str) -> bool:
             other.machine == holder.machine for other in fit
         )
 
-    return brokers.known[name].given_up or all(
-        any(needs_the_spare(placement, holder) for holder in placement.complete)
-        for placement in view.placements.values()
-        if not placement.lost and any(holder.name == name for holder in placement.complete)
-    )
+    def can_do_without(placement: Placement) -> bool:
+        if any(holder.name == name for holder in placement.complete):
+            return any(needs_the_spare(placement, holder) for holder in placement.whole)
+        sound = (h for h in placement.whole if brokers.alive(h) and h.life not in placement.damaged)
+        return all(holder.name != name for holder in placement.lenders) or any(sound)
+
+    placements = (placement for placement in view.placements.values() if not placement.lost)
+    return brokers.known[name].given_up or all(map(can_do_without, placements))
 
 
 def _guests(placement: Placement) -> list[Holder]:

@@ -57,7 +57,7 @@ class Stopping:
         self.request: m.Stop | None = None
         self._began = self._last_chance = 0
         self._stages: dict[str, dict[tuple[int, bool], int]] = {}
-        """By shard, the tick at which it was first seen in each epoch, inactive and active."""
+        """By shard, the tick at which it was first seen in each epoch, being copied and settled."""
         self._asked: set[tuple[Broker, str, int]] = set()
         self._flushed: dict[tuple[int, str], Stamp] = {}
         """What each life is known to have on disk of each shard."""
@@ -184,12 +184,12 @@ class Stopping:
         """A stuck disk shows only some time after a write begins, and each stage may begin one."""
         stages, ticks = self._stages.setdefault(placement.shard, {}), self._brokers.ticks
         if len(stages) < 2 * _MOST_MOVES:
-            stages.setdefault((placement.epoch, placement.active), ticks)
+            stages.setdefault((placement.epoch, placement.settled), ticks)
         return ticks - max(stages.values())
 
     def _patience(self, placement: Placement) -> float:
         """In ticks. A broker that an earlier coordinator has halted copies nothing."""
-        brokers, source = self._brokers, None if placement.active else placement.source
+        brokers, source = self._brokers, None if placement.settled else placement.source
         joiners = (holder for holder in placement.holders if holder != source)
         if source and brokers.alive(source) and any(map(brokers.fit, joiners)):
             donor = brokers.by_name[source.name]
@@ -203,7 +203,7 @@ class Stopping:
         brokers, shard, epoch = self._brokers, placement.shard, placement.epoch
         if not any(brokers.alive(h) or brokers.awaited(h) for h in placement.complete):
             return not self._may_come_from_disk(placement)
-        if not (placement.active and all(map(brokers.alive, placement.holders))):
+        if not (placement.settled and all(map(brokers.alive, placement.holders))):
             return False
         for broker in (brokers.by_name[holder.name] for holder in placement.holders):
             if (broker, shard, epoch) not in self._asked:
@@ -227,7 +227,7 @@ class Stopping:
         brokers, shard = self._brokers, placement.shard
         alive = (brokers.by_name[h.name] for h in placement.complete if brokers.alive(h))
         stamps = {broker.holder: broker.disks[shard].stamp for broker in alive if broker.stored}
-        if not stamps:
+        if not any(holder in stamps for holder in placement.whole):
             return []
         epoch, number = min(stamps.values())
         if placement.complete_in == placement.generation:
@@ -235,7 +235,7 @@ class Stopping:
             epoch = min(epoch, placement.complete_epoch)
         end = epoch, number
         self._publish(f"placement/{shard}", replace(placement, floor=end, closed_at=end))
-        return [h for h in placement.complete if h in stamps or self._has(h, shard, end)]
+        return [h for h in placement.whole if h in stamps or self._has(h, shard, end)]
 
     def _saved_earlier(self, placement: Placement) -> list[Holder]:
         """The brokers whose disks still have all that the last `down` left of the shard."""
@@ -243,6 +243,7 @@ class Stopping:
             broker.holder
             for broker in self._brokers.live()
             if broker.stored and broker.holder.life not in placement.damaged
+            if broker.holder.name != placement.partial
             if (disk := broker.disks.get(placement.shard)) and disk.stamp >= placement.closed_at
         ]
 
@@ -252,6 +253,8 @@ class Stopping:
             why = "is gone or silent"
         elif broker.health.disk_error:
             why = f"cannot write to its disk ({broker.health.disk_error})"
+        elif other.name == placement.partial:
+            why = "has yet to copy the older ones"
         else:
             why = "has started again, and has not been given its copy"
         return (

@@ -31,7 +31,7 @@ class Vacancies:
             return []
         placements = [each for each in view.placements.values() if not each.lost]
         stuck = (p for p in placements if not (p.holders and all(map(brokers.alive, p.holders))))
-        needed = {holder.name for p in stuck for holder in (*p.complete, *p.holders)}
+        needed = {holder.name for p in stuck for holder in (*p.keepers, *p.holders)}
         awaited = {name for p in placements for name in p.awaits}
         return [
             m.Absence(

@@ -56,7 +56,7 @@ class Placement(Struct, frozen=True, kw_only=True):
     """Where a shard lives. A shard is the ranks that first joined on the broker it is named after.
 
     An epoch begins inactive, while `source` copies the shard to the other holder. It becomes
-    active, and takes writes, only once both have all of it.
+    active, and takes writes, only once both have all of it but for a large backlog.
     """
 
     shard: str
@@ -65,8 +65,8 @@ class Placement(Struct, frozen=True, kw_only=True):
     far: Holder | None = field(default=None, name="head")
     near: Holder | None = field(default=None, name="tail")
     source: Holder | None = None
-    spare: Holder | None = None
-    """A third broker with a copy, for any blob that has rotted on the source's disk."""
+    spares: tuple[Holder, ...] = ()
+    """Other brokers with a copy, for any blob that the source lacks or cannot read."""
     damaged: tuple[int, ...] = ()
     """Lives whose copies have rotted. One is the source only if no other can be."""
     start: Literal["memory", "empty", "disk", "rollback"] = "empty"
@@ -75,7 +75,11 @@ class Placement(Struct, frozen=True, kw_only=True):
     durable: bool = False
     """Whether a put is synced to disk before it is acknowledged."""
     complete: tuple[Holder, ...] = ()
-    """The holders of the last active epoch. Each has all that was ever acknowledged."""
+    """The holders of the last active epoch. Each names all that was ever acknowledged."""
+    partial: str = ""
+    """The one of them that may lack the bytes of older steps, until both have settled."""
+    lenders: tuple[Holder, ...] = ()
+    """The earlier holders, which keep their copies for so long."""
     complete_epoch: int = NEVER[0]
     """Its number, if that is known."""
     complete_in: int = 0
@@ -112,8 +116,36 @@ class Placement(Struct, frozen=True, kw_only=True):
 
     @property
     def last_resort(self) -> bool:
-        """Whether the source is known to be damaged, so that no better copy is to be had."""
-        return self.source is not None and self.source.life in self.damaged
+        """Whether the source is damaged or partial, and no better copy is to be had."""
+        if self.source is None:
+            return False
+        is_partial = self.start == "memory" and self.source.name == self.partial
+        return is_partial or self.source.life in self.damaged
+
+    @property
+    def settled(self) -> bool:
+        return self.active and not self.partial
+
+    @property
+    def whole(self) -> tuple[Holder, ...]:
+        return tuple(holder for holder in self.complete if holder.name != self.partial)
+
+    @property
+    def keepers(self) -> tuple[Holder, ...]:
+        """All whose copies count."""
+        return self.complete + self.lenders
+
+    def relies_on(self, holder: Holder) -> bool:
+        """Whether the epoch does without its whole holder because this copy is thought sound."""
+        if self.source is None or self.start != "memory" or self.source.name != self.partial:
+            return False
+        return holder in (self.source, *self.lenders) and holder.life not in self.damaged
+
+    def writes_later(self, partial: str) -> bool:
+        """Whether, with this holder partial, the epoch takes puts before its disks are written."""
+        return (
+            not self.durable and self.source is not None and partial not in ("", self.source.name)
+        )
 
 
 NO_ROOM = "has closed, with no room to keep more reads"

@@ -82,6 +82,8 @@ class RankReport(Struct, array_like=True):
     """A read that it polls for, unless it waits in a call."""
     uncommitted: dict[str, int] = {}
     """By output, a put that far has. The rank commits it in any call, if it has not yet."""
+    one_copy: dict[str, tuple[int, int]] = {}
+    """As in `RankStatus`."""
 
 
 class WaitEdge(Struct, array_like=True):

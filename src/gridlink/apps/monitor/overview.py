@@ -239,8 +239,21 @@ def _findings(status: Status, causes: Sequence[Cause], exposed: int) -> list[Fin
         text = f"Only {votes} of {SEEDS} seeds vote, so it is not safe to lose or restart another."
         found.append(Finding("fault", text))
     if exposed:
-        found.append(Finding("fault", f"The data of {counted(exposed, 'rank')} lacks a copy."))
+        text = f"The data of {counted(exposed, 'rank')} lacks a copy."
+        found.append(Finding("fault", " ".join([text, *_uncopied(status)[:MOST_FINDINGS]])))
     return found or [Finding("well", "Nobody is held up.")]
+
+
+def _uncopied(status: Status) -> list[str]:
+    times = defaultdict[tuple[str, str], list[int]](list)
+    for rank in status.ranks:
+        for output, span in rank.one_copy.items():
+            times[rank.component, output] += span
+    return [
+        f'Steps of {component}\'s "{output}" from t={min(span)} to t={max(span)} have one, and are '
+        "being copied."
+        for (component, output), span in times.items()
+    ]
 
 
 def _others(alike: Sequence[object], noun: str) -> str:

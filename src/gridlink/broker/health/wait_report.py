@@ -63,6 +63,8 @@ def report(
                 for name, cursor in member.cursors.items()
             }
             found.unplanned = {c.name: why for c, why in abandoned if c.consumer == component}
+            if replica.backlog:
+                found.one_copy = replica.backlog.lacking_steps(component, rank)
         if session:
             found.life, found.idle = session.attachment[0], now - session.last_call
             found.away = session.away(now)

@@ -5,6 +5,7 @@ change, so the copy needs no order with the epoch's writes.
 """
 
 from collections.abc import Callable, Sequence
+from itertools import islice
 from weakref import WeakValueDictionary
 
 from gridlink.broker.epoch import BLOBS_A_TURN, ShardEpoch, find_unreadable
@@ -37,9 +38,10 @@ def backlog_of(state: ShardState) -> dict[bytes, Blob]:
             for key, feed in stream.feeds.items():
                 coupling = state.couplings[key]
                 puts = 2 * UNFOLDED if coupling.reduced else 1
-                end = stream.next + coupling.input.lag - puts * longest(stream.period)
-                old |= {blob.digest: blob for time, blob in feed.reads.items() if time < end}
-                recent += (blob for time, blob in feed.reads.items() if time >= end)
+                end = stream.next - puts * longest(stream.period)
+                old |= {blob.digest: blob for blob in feed.reads.values()}
+                newest = islice(reversed(feed.reads.items()), puts)
+                recent += (blob for time, blob in newest if coupling.window(time)[1] >= end)
                 for each in (feed, *feed.cuts.values()):
                     recent += each.total, *each.unfolded.values(), *each.grafts.values()
     for blob in filter(None, recent):

@@ -1,23 +1,23 @@
 """The start of an epoch: one holder, the source, gives the other the whole shard.
 
 A holder that is receiving it keeps its old state until the new one is whole, because the next
-epoch may have to start from it.
+epoch may have to start from it. Only a large backlog is left until later: see `backlog.py`.
 """
 
 import logging
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Callable, Collection, Iterable
 
 from msgspec import msgpack
 
 from gridlink.broker import epoch
 from gridlink.broker.context import Context
-from gridlink.broker.epoch import BLOBS_A_TURN, Handlers, at_hand, send_from
+from gridlink.broker.epoch import BLOBS_A_TURN, Handlers, at_hand, find_unreadable, send_from
 from gridlink.broker.exchange.closes import forget_closes
+from gridlink.broker.replication import backlog
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import ShardState, freeze, thaw
 from gridlink.broker.storage.digest_log import Digests
-from gridlink.broker.storage.shard_store import RETRY, SPILL_AT, ShardStore, succeeds
+from gridlink.broker.storage.shard_store import SPILL_AT, ShardStore
 from gridlink.config.cuts import CANDIDATES, cut_period, cuts_apart
 from gridlink.plan.vectors_and_totals import todays_revision
 from gridlink.wire import messages as m
@@ -68,6 +68,20 @@ def begin_epoch(
     return state
 
 
+def owns_up(context: Context, placement: Placement) -> bool:
+    """This broker's copy has rotted. True if that ends the epoch, which had relied on it."""
+    if relied := placement.relies_on(context.me):
+        failed = m.EpochFailed(
+            placement.shard, placement.epoch, context.me.life, "a copy has rotted"
+        )
+        context.end_epoch(failed)
+    return relied
+
+
+def _size(blobs: Iterable[Blob]) -> int:
+    return sum(blob.size for blob in blobs)
+
+
 class Donor:
     """It counts as a copy once it has read back its disk, and mended it from the other holder's."""
 
@@ -82,6 +96,7 @@ class Donor:
     ) -> None:
         """After a power cut, `made` has the puts that this broker knew of."""
         self._context, self._placement, self._state = context, placement, state
+        self._other = next(holder for holder in placement.holders if holder != context.me)
         self._made = made
         """Until the other holder has said which it knew of."""
         self._finished: Callable[[ShardState], None] | None = finished
@@ -90,6 +105,8 @@ class Donor:
         self.mended = True
         """False if the other holder lacked a blob too. It may yet get it from the spare."""
         self._frozen, blobs = freeze(state)
+        self.partial = ""
+        """The holder that will still lack blobs when the epoch begins."""
         self._at_hand = known = at_hand(blobs)
         self.handlers: Handlers = {
             m.GetSnapshot: self._send_snapshot,
@@ -97,16 +114,16 @@ class Donor:
             m.BlobData: self._fill,
         }
         self._checking = placement.start in ("disk", "rollback") or placement.last_resort
+        if len(present := [blob for blob in blobs if blob.is_at_hand]) < len(blobs):
+            self.partial = context.me.name
+        elif not self._checking and _size(backlog.backlog_of(state).values()) > backlog.LARGE:
+            self.partial = self._other.name
         if self._checking:
-            _find_unreadable(context, store, blobs, self._checked)
-        else:
-            self._finish()
+            find_unreadable(context, store, present, self._checked)
 
     def tick(self) -> None:
         if self._damaged and self._finished and (self._peer is None or self._peer.closed):
-            placement = self._placement
-            other = next(holder for holder in placement.holders if holder != self._context.me)
-            self._peer = self._context.peer(other)
+            placement, self._peer = self._placement, self._context.peer(self._other)
             self._peer.send(m.GetBlobs(placement.shard, placement.epoch, list(self._damaged)))
 
     def seal(self) -> None:
@@ -124,17 +141,19 @@ class Donor:
                 self._state.untraced = "untold"
             self._state.loss_traced &= self._placement.traced and not self._state.untraced
             self._made, self._frozen = None, freeze(self._state)[0]
-            self._finish()
-        peer.send(m.Snapshot(request.shard, request.epoch), Body.of(self._frozen))
+            self.finish_if_sound()
+        peer.send(m.Snapshot(request.shard, request.epoch, self.partial), Body.of(self._frozen))
 
     def _checked(self, unreadable: list[Blob]) -> None:
+        if unreadable and self._finished and owns_up(self._context, self._placement):
+            return self.seal()
         self._checking = False
         for blob in unreadable:
             self._damaged.setdefault(blob.digest, []).append(blob)
         if unreadable:
             log.warning("%s: bytes on disk are damaged; asking for them", self._placement.shard)
         self.tick()
-        self._finish()
+        self.finish_if_sound()
 
     def _fill(self, _: Peer, fill: m.BlobData, body: Body | None) -> None:
         if fill.digest in self._damaged:
@@ -144,9 +163,9 @@ class Donor:
                     self._at_hand[blob.digest] = blob
                 else:
                     self.mended = False
-            self._finish()
+            self.finish_if_sound()
 
-    def _finish(self) -> None:
+    def finish_if_sound(self) -> None:
         if self._finished and not (self._checking or self._damaged or self._made):
             finished, self._finished = self._finished, None
             finished(self._state)
@@ -159,7 +178,6 @@ class Joiner:
         placement: Placement,
         store: ShardStore,
         old: ShardState | None,
-        copied_ahead: dict[bytes, Blob],
         finished: Callable[[ShardState], None],
         made: Digests | None,
     ) -> None:
@@ -169,25 +187,25 @@ class Joiner:
         self._finished: Callable[[ShardState], None] | None = finished
         self.whole = True
         """False if it has had to do without a blob."""
+        self.partial = ""
         old = old or store.load()
         self._known = {blob.digest: blob for blob in freeze(old)[1]} if old else {}
-        self._known |= copied_ahead
         self._state: ShardState | None = None
         self._thawing = False
         self._lacking: list[Blob] = []
         self._window: dict[bytes, Blob] = {}
         self._received: list[Blob] = []
         self._peer: Peer | None = None
-        self._borrowed: dict[bytes, Peer] = {}
-        """The blobs that the spare was asked for."""
+        self._borrowed: dict[bytes, tuple[Peer, int]] = {}
+        """The blobs that a spare was asked for, and which."""
         self.handlers: Handlers = {m.Snapshot: self._snapshot, m.BlobData: self._fill}
         self.tick()
 
     def tick(self) -> None:
         placement = self._placement
-        for digest, peer in list(self._borrowed.items()):
+        for digest, (peer, spare) in list(self._borrowed.items()):
             if peer.closed and placement.last_resort:  # Only the spare can say that it has none.
-                self._borrow(digest)
+                self._borrow(digest, spare)
             elif peer.closed:
                 self._fill(peer, m.BlobData(placement.shard, placement.epoch, digest), None)
         if self._finished and placement.source and (self._peer is None or self._peer.closed):
@@ -201,9 +219,10 @@ class Joiner:
         """Its handlers would keep it and its state in a cycle, past a slow disk job."""
         self._finished, self.handlers = None, {}
 
-    def _snapshot(self, _: Peer, __: m.Snapshot, body: Body) -> None:
+    def _snapshot(self, _: Peer, snapshot: m.Snapshot, body: Body) -> None:
         if self._state is not None or self._thawing:
             return
+        self.partial = snapshot.partial
         blobs: dict[bytes, Blob] = {}
         known, memory, placement = self._known, self._context.memory, self._placement
 
@@ -215,7 +234,9 @@ class Joiner:
         def thawed(state: ShardState) -> None:
             self._state, self._known = state, {}
             if self._finished:
-                _find_unreadable(self._context, self._store, list(blobs.values()), checked)
+                later = self._left_until_later(state)
+                first = [blob for digest, blob in blobs.items() if digest not in later]
+                find_unreadable(self._context, self._store, first, checked)
 
         def failed(error: Exception) -> None:
             log.error("cannot take in %s's state, and will ask again: %r", placement.shard, error)
@@ -232,6 +253,14 @@ class Joiner:
         self._thawing = True
         self._context.env.work("compute", lambda: thaw(body.data.data, find), thawed, failed)
 
+    def _left_until_later(self, state: ShardState) -> Collection[bytes]:
+        """A holder that is on record as whole has to stay so, and a damaged one is mended first."""
+        placement, me = self._placement, self._context.me
+        if self.partial != me.name or me.life in placement.damaged:
+            return ()
+        old = backlog.backlog_of(state)
+        return {d for d, blob in old.items() if blob.is_at_hand} if me in placement.whole else old
+
     def _next_window(self) -> None:
         if not (self._finished and self._state and self._peer):
             return
@@ -247,20 +276,20 @@ class Joiner:
             m.GetBlobs(self._placement.shard, self._placement.epoch, list(self._window))
         )
 
-    def _borrow(self, digest: bytes) -> None:
+    def _borrow(self, digest: bytes, spare: int) -> None:
         placement = self._placement
-        assert placement.spare
-        lender = self._borrowed[digest] = self._context.peer(placement.spare)
+        lender = self._context.peer(placement.spares[spare])
+        self._borrowed[digest] = lender, spare
         lender.send(m.GetBlobs(placement.shard, placement.epoch, [digest]))
 
     def _fill(self, peer: Peer, fill: m.BlobData, body: Body | None) -> None:
         if fill.digest not in self._window:
             return
-        spare = self._placement.spare
-        if body is None and spare and peer is not self._borrowed.get(fill.digest):
-            if fill.digest not in self._borrowed:
-                self._borrow(fill.digest)
+        asked, spare = self._borrowed.get(fill.digest, (peer, -1))
+        if body is None and peer is not asked:
             return
+        if body is None and spare + 1 < len(self._placement.spares):
+            return self._borrow(fill.digest, spare + 1)
         blob = self._window.pop(fill.digest)
         self._borrowed.pop(fill.digest, None)
         if body and body.digest == blob.digest:
@@ -270,6 +299,8 @@ class Joiner:
             self.seal()
             source, cause = self._placement.source.life, "its source's copy is damaged"
             return self._context.end_epoch(m.EpochFailed(fill.shard, fill.epoch, source, cause))
+        elif blob.place and owns_up(self._context, self._placement):
+            return self.seal()
         else:
             log.error("%s: neither holder has a sound copy of a step", self._placement.shard)
             self.whole = False
@@ -281,34 +312,3 @@ class Joiner:
             self._store.spill(received, self._next_window)
         else:
             self._next_window()
-
-
-def _find_unreadable(
-    context: Context, store: ShardStore, blobs: list[Blob], then: Callable[[list[Blob]], None]
-) -> None:
-    _check_from(context, store, [blob for blob in blobs if blob.data is None], then, 0, [])
-
-
-def _check_from(
-    context: Context,
-    store: ShardStore,
-    blobs: list[Blob],
-    then: Callable[[list[Blob]], None],
-    start: int,
-    found: list[Blob],
-) -> None:
-    rest, go_on = start + BLOBS_A_TURN, partial(_check_from, context, store, blobs, then)
-    doubtful = [(blob, store.reader(blob)) for blob in blobs[start:rest]]
-
-    def unreadable() -> list[Blob]:
-        return [blob for blob, read in doubtful if not succeeds(read)]
-
-    def checked(more: list[Blob]) -> None:
-        found.extend(more)
-        go_on(rest, found) if rest < len(blobs) else then(found)
-
-    def failed(error: Exception) -> None:
-        store.cannot_read(error)
-        context.env.later(RETRY, partial(go_on, start, found))
-
-    context.env.work("disk", unreadable, checked, failed)

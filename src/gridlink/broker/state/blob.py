@@ -24,7 +24,7 @@ class MemoryBudget:
 class Blob:
     """It is freed when the shard's state, and every job that reads it, has let go of it."""
 
-    __slots__ = ("_memory", "data", "digest", "place", "rows", "size")
+    __slots__ = ("__weakref__", "_memory", "data", "digest", "place", "rows", "size")
 
     def __init__(
         self, memory: MemoryBudget, digest: bytes, size: int, data: Buffer | None = None
@@ -42,6 +42,10 @@ class Blob:
     @classmethod
     def of(cls, memory: MemoryBudget, body: Body) -> "Blob":
         return cls(memory, body.digest, len(body.data), body.data)
+
+    @property
+    def is_at_hand(self) -> bool:
+        return self.data is not None or self.place is not None
 
     def beside(self, body: Body) -> "Blob":
         """Another, on the same budget."""

@@ -229,6 +229,7 @@ def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
         first.ended |= report.ended
         first.unplanned |= report.unplanned
         first.uncommitted |= report.uncommitted
+        first.one_copy |= report.one_copy
         first.reason = first.reason or report.reason
         first.parting = first.parting or report.parting
         first.poll = first.poll or report.poll

@@ -37,7 +37,7 @@ def overview(
         broker.awaited = broker.name in absent
         broker.unfinished = _unfinished(view, brokers.known[broker.name])
     holders = {
-        shard: [holder.name for holder in placement.complete if brokers.alive(holder)]
+        shard: [holder.name for holder in placement.whole if brokers.alive(holder)]
         for shard, placement in view.placements.items()
     }
     by_component = {}
@@ -141,6 +141,7 @@ def _rank(
         ended=report.ended,
         parting=report.parting.kind if report.parting else "",
         time=report.time,
+        one_copy=report.one_copy,
     )
 
 

@@ -52,7 +52,7 @@ class Rebuilding:
         saved |= {p.shard for p in known.placements.values() if p.synced or p.floor > (0, 0)}
         held = {shard for each in enlisted for shard in each.disks}
         alive = {each.card.holder for each in enlisted}
-        held |= {p.shard for p in known.placements.values() if alive.intersection(p.complete)}
+        held |= {p.shard for p in known.placements.values() if alive.intersection(p.whole)}
         return sorted(saved - held | used - known.placements.keys(), key=natural_order)
 
     def records(self, cards: Collection[BrokerInfo]) -> dict[str, Any]:
@@ -75,7 +75,7 @@ class Rebuilding:
         return records
 
     def _holders(self) -> list[Holder]:
-        return [h for p in self._all.placements.values() for h in (*p.complete, *p.holders)]
+        return [h for p in self._all.placements.values() for h in (*p.keepers, *p.holders)]
 
     def _ranks(self, name: str, record: ComponentRecord) -> Ranks:
         count = (record.guest or self._spec.components[name]).ranks
@@ -92,4 +92,5 @@ def _has_checkpoint(record: ComponentRecord) -> bool:
 
 
 def _age(p: Placement) -> tuple[object, ...]:
-    return p.epoch, p.active, p.closed_at != NEVER, p.lag_report, p.acked, len(p.written_off)
+    stage = p.epoch, p.active, not p.partial, p.closed_at != NEVER
+    return stage, p.lag_report, p.acked, len(p.written_off)

@@ -7,7 +7,6 @@ from gridlink.wire.messages.base import ANY, Message
 from gridlink.wire.records import (
     ComponentRecord,
     DiskState,
-    Holder,
     Mark,
     Placement,
     RunRecord,
@@ -147,6 +146,10 @@ class Ready(Message):
     """False if it has had to do without a blob, of which no sound copy was to be had."""
     written: bool = True
     """False from a source whose disk fails. It can still pass the shard on."""
+    partial: str = ""
+    """The holder that is to copy the backlog once the epoch is active."""
+    settled: bool = False
+    """Each holder of such an epoch reports again, when it has the backlog and has written it."""
 
 
 class DigestsLag(Message):
@@ -166,23 +169,6 @@ class EpochFailed(Message):
     damaged: int = 0
     """The life of a holder whose copy has rotted, if that is why."""
     cause: str = ""
-
-
-class CopyAhead(Message):
-    """The receiver is to hold the shard after this epoch."""
-
-    shard: str
-    epoch: int
-    source: Holder
-
-
-class CancelCopy(Message):
-    shard: str
-
-
-class CopiedAhead(Message):
-    shard: str
-    epoch: int
 
 
 class TestDisk(Message):
