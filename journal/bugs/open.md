@@ -5,4 +5,4 @@ The [known issues](../../docs/known-issues.md) list every open bug. What a fix h
 
 | Name | Found by | How it shows | Cause | Tried |
 | --- | --- | --- | --- | --- |
-| `known/26`, `known/31` | Runs of 0.4.0 on about 1,000 machines | A dense schedule gave no first frames, and brokers outlived SIGTERM | Not known | Neither showed on one host, with up to 350 and 200 brokers. `tests/runs/test_sigterm_to_every_broker.py` passes with 16 brokers. No test shows either bug |
+| `known/26`, `known/31` | Runs of 0.4.0 on about 1,000 machines | A dense schedule gave no first frames, and brokers outlived SIGTERM | Not known. [Two candidates](../dense-set-up.md) for the first are fixed | Neither showed on one host, with up to 400 brokers. `tests/runs/test_sigterm_to_every_broker.py` passes with 16 brokers. No test shows either bug |

@@ -165,7 +165,7 @@ class Server:
         self.lines = self.line_threads.lines
         self.inbox = Inbox(SharedMemory.create())
         self.courier = Courier()
-        self.poller.begin_turn.append(self.courier.take_in)
+        self.poller.begin_turn.append(self._hear_courier)
         self.poller.add_bell(self.courier.bell.descriptor)
         threading.Thread(target=self.courier.run, name="courier", daemon=True).start()
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
@@ -267,6 +267,13 @@ class Server:
 
     def run_writer(self, writer: Writer) -> None:
         self.line_threads.run(writer)
+
+    def _hear_courier(self) -> None:
+        try:
+            self.courier.take_in()
+        except Exception:
+            log.exception("cannot act on the courier's news")
+            self.poller.soon(self._hear_courier)
 
     def redeliver(self, peer: Any, message: Message, body: Body | None) -> None:
         try:

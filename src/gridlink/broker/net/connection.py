@@ -158,7 +158,7 @@ class Connection:
                 channel.give_up_sending()
                 self._note_silence(error)
             if self._lane and self._leave_to_courier(self._lane):
-                events &= ~EPOLLIN
+                events = events & ~EPOLLIN or EPOLLONESHOT  # or a hang-up would make it spin
             if events != self._watched:
                 self._watched = events
                 with suppress(FileNotFoundError):  # It is being closed.

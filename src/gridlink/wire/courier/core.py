@@ -4,6 +4,7 @@ import errno
 import os
 import socket
 import struct
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from itertools import count
@@ -39,6 +40,7 @@ class Courier:
         """Readable when there is news that cannot wait."""
         self.item = _native.courier(epoll(), self.bell)
         self._tokens = count()
+        self._unheard: deque[int] = deque()
         self._listeners: dict[int, Callable[[int], object]] = {}
 
     @property
@@ -54,8 +56,11 @@ class Courier:
         return _native.step(self.item, False)
 
     def take_in(self) -> None:
-        """At the start of each of the broker's turns."""
-        for news in _native.news(self.item):
+        """At the start of each of the broker's turns. After an error, the next call goes on."""
+        unheard = self._unheard
+        unheard += _native.news(self.item)
+        while unheard:
+            news = unheard.popleft()
             if listener := self._listeners.get(news // _KINDS):
                 listener(news % _KINDS)
 
