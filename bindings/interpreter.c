@@ -17,6 +17,9 @@ static pthread_once_t started = PTHREAD_ONCE_INIT;
 static PyObject *calls; /* NULL if the start failed */
 static char start_failure[2048];
 static _Thread_local char *message;
+_Atomic bool gridlink_alone_in_python;
+
+static bool python_runs(void) { return gridlink_alone_in_python || Py_IsInitialized(); }
 
 typedef struct {
     fenv_t arithmetic;
@@ -85,6 +88,7 @@ static PyStatus start_interpreter(void) {
     dl_iterate_phdr(add_thread_locals, &stack);
     PyThread_set_stacksize(stack);
     PyEval_SaveThread();
+    gridlink_alone_in_python = true;
     return status;
 }
 
@@ -121,7 +125,7 @@ static _Thread_local bool forking;
 static _Thread_local PyGILState_STATE lock_for_fork;
 
 static void before_fork(void) {
-    forking = Py_IsInitialized() && !PyGILState_Check(); /* Python knows of those that it makes */
+    forking = python_runs() && !PyGILState_Check(); /* Python knows of those that it makes */
     if (!forking) return;
     lock_for_fork = PyGILState_Ensure();
     PyOS_BeforeFork();
@@ -204,7 +208,10 @@ gridlink_status gridlink_call(gridlink_taker *take, void *into, const char *func
     gridlink_status status;
     set_aside(&model);
     pthread_once(&started, start);
-    if (calls) {
+    if (calls && !python_runs()) {
+        status = fail(GRIDLINK_ERROR, "The model has ended Python, which Gridlink runs in. "
+                                      "Call Py_Finalize after the last call of Gridlink.");
+    } else if (calls) {
         va_list values;
         va_start(values, format);
         PyGILState_STATE lock = PyGILState_Ensure();

@@ -7,6 +7,9 @@
 
 #include "gridlink.h"
 
+/* Gridlink has started the interpreter, and the model has yet to ask for one. */
+extern _Atomic bool gridlink_alone_in_python;
+
 /* Takes what a call returned. It runs with the interpreter locked. */
 typedef void gridlink_taker(PyObject *result, void *into);
 

@@ -66,6 +66,7 @@ def with_settings(stored: RunSpec, run: RunSpec) -> RunSpec:
             command=new.command,
             starts_ranks=new.starts_ranks,
             replay=new.replay,
+            het_group=new.het_group,
             cwd=new.cwd,
             env=new.env,
             detach_on_close=new.detach_on_close,

@@ -22,6 +22,7 @@ def _portable(spec: ComponentSpec) -> ComponentSpec:
         spec,
         command="",
         starts_ranks=msgspec.UNSET,
+        het_group=msgspec.UNSET,
         cwd=msgspec.UNSET,
         env=msgspec.UNSET,
         detach_on_close=msgspec.UNSET,

@@ -177,6 +177,7 @@ def _without_inputs(table: Table, origin: Origin | None) -> ComponentSpec:
         "ranks",
         "command",
         "starts_ranks",
+        "het_group",
         "cwd",
         "env",
         "checkpoint_every",
@@ -194,6 +195,7 @@ def _without_inputs(table: Table, origin: Origin | None) -> ComponentSpec:
         ranks=_ranks(table),
         command=table.text("command"),
         starts_ranks=table.flag("starts_ranks") if "starts_ranks" in table else UNSET,
+        het_group=_het_group(table) if "het_group" in table else UNSET,
         checkpoint_every=_period(table, "checkpoint_every", origin),
         replay=table.choice("replay", ("exact", "keep-first", "rewind"), "exact"),
         cwd=extent.folder_of(table) if "cwd" in table else UNSET,
@@ -231,6 +233,14 @@ def _with_inputs(
                 + (hint if hint.endswith("?") else "Add that to one, or remove this grid."),
             )
     return replace(spec, inputs=inputs, merges=merges or UNSET)
+
+
+def _het_group(table: Table) -> int:
+    if type(number := table.values["het_group"]) is not int or number < 0:
+        table.fail("het_group", "give the number of one of the job's groups, which count from 0.")
+    if not (command := table.text("command")) or "--het-group" in command:
+        table.fail("het_group", "it needs a command, and one without --het-group.")
+    return number
 
 
 def _ranks(table: Table) -> int:

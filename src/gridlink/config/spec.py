@@ -214,6 +214,8 @@ class ComponentSpec(Struct, frozen=True, kw_only=True):
     cwd: str | UnsetType = UNSET
     env: dict[str, str] | UnsetType = UNSET
     detach_on_close: bool | UnsetType = UNSET
+    het_group: int | UnsetType = UNSET
+    """The group of a heterogeneous Slurm job that runs it. Unset, the first does."""
 
     @property
     def can_restart(self) -> bool:

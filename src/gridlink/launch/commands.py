@@ -26,6 +26,7 @@ _SRUN_PLACES = re.compile(
     r"|cpus-per|ntasks-per|het-group))"
 )
 _MPIRUN_PLACES = re.compile(r"\s(?:-H|--?(?:hosts?|hostfile|machinefile|rankfile))[\s=]")
+_BINDS = re.compile(r"-bind|-cpu-(?:set|list)|-cpus-per|rankfile|\s-rf\s|:pe[=-]", re.IGNORECASE)
 
 
 def starts(spec: ComponentSpec) -> Starts:
@@ -38,6 +39,10 @@ def starts(spec: ComponentSpec) -> Starts:
 
 def has_launcher(command: str) -> bool:
     return bool(_LAUNCHER.search(command))
+
+
+def chooses_cores(command: str) -> bool:
+    return bool(_BINDS.search(command))
 
 
 def calls_srun(command: str) -> bool:

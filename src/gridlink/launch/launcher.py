@@ -1,6 +1,7 @@
 """Where a supervised run's brokers and ranks go."""
 
 import logging
+import os
 import secrets
 import signal
 import time
@@ -17,9 +18,10 @@ from gridlink.client.net.discovery import STARTED_TWICE
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import local, locks
+from gridlink.launch.commands import chooses_cores
 from gridlink.launch.crash_report import Crash, RunFailed, failure
 from gridlink.launch.strays import is_alive, send
-from gridlink.launch.tasks import Task, tasks_of
+from gridlink.launch.tasks import UNBOUND, Task, tasks_of
 from gridlink.util.logs import tail
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo, RunFolder
@@ -36,6 +38,8 @@ class Launcher(ABC):
     """Seconds from one task's start to the next."""
     starts_all = True
     """Whether it has all of the run's tasks, and not one machine's share."""
+    needs_commands = True
+    """Without any, `gridlink up` would do as well."""
     heir = False
     """Whether it takes over from a launcher that was lost, in the middle of a job."""
 
@@ -49,7 +53,13 @@ class Launcher(ABC):
 
     def tasks(self) -> list[Task]:
         components = self.run.components.items()
-        return [task for name, spec in components if spec.command for task in tasks_of(name, spec)]
+        tasks = [task for name, spec in components if spec.command for task in tasks_of(name, spec)]
+        for task in tasks if len(tasks) > 1 else ():
+            spec = self.run.components[task.component]
+            if task.rank is None and not chooses_cores(spec.command):
+                unset = UNBOUND.keys() - {*os.environ, *(spec.env or ())}
+                task.variables = {**task.variables, **{name: UNBOUND[name] for name in unset}}
+        return tasks
 
     @abstractmethod
     def start(self) -> None:

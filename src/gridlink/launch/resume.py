@@ -22,7 +22,7 @@ from gridlink.wire.folder import RunFolder, RunManifest
 
 log = logging.getLogger(__name__)
 
-_OF_PROCESSES = re.compile(r"components\.[^.]+\.(command|starts_ranks|cwd|env)\b")
+_OF_PROCESSES = re.compile(r"components\.[^.]+\.(command|starts_ranks|het_group|cwd|env)\b")
 
 
 def begin_job(

@@ -74,7 +74,7 @@ def run(
     line that a component writes, which is in the folder's logs too. Only a `repeatable` job may
     give `AGAIN`. Only one with a `length` may give `AT_CUT`.
     """
-    if not any(spec.command for spec in launcher.run.components.values()):
+    if launcher.needs_commands and not any(s.command for s in launcher.run.components.values()):
         raise ConfigError(
             "No component has a command. Add them to the run file, "
             "or use `gridlink up` and start the models yourself."

@@ -24,6 +24,14 @@ GRACE = 10.0
 """Seconds from SIGTERM to SIGKILL."""
 _MOST_OUTPUT = 4 << 20
 _MPI_FOLDERS = ("OMPI_MCA_orte_tmpdir_base", "PRTE_MCA_prte_tmpdir_base")
+UNBOUND = {
+    "SLURM_CPU_BIND": "none",
+    "OMPI_MCA_hwloc_base_binding_policy": "none",
+    "PRTE_MCA_hwloc_default_binding_policy": "none",
+    "HYDRA_BINDING": "none",
+    "I_MPI_PIN": "0",
+}
+"""Two launchers on one node would both bind from its first core."""
 
 
 @dataclass(eq=False)
@@ -37,6 +45,8 @@ class Task:
     """None removes one."""
     files: Mapping[str, str] = field(default_factory=dict)
     """More variables, each of which names a file with this text."""
+    scripts: Mapping[str, str] = field(default_factory=dict)
+    """Shell scripts by name, which come first on its PATH."""
     finished: bool = False
     doomed: bool = False
     """Its present life has lost a node, and its launcher would wait for that node to answer."""
@@ -59,10 +69,12 @@ def launcher_task(component: str, command: str) -> Task:
     """Two of Open MPI's launchers that start together race for one temporary folder.
 
     The rank variables of an enclosing job would make a command that starts no ranks look like one.
+    Its srun must pass the environment on, even in a job that was submitted with --export=NONE.
     """
     own = f"{os.environ.get('TMPDIR', '/tmp')}/gridlink-{os.getuid()}-{component}"
     folders = {name: os.environ.get(name, own) for name in _MPI_FOLDERS}
-    return Task(component, None, shell(command), dict.fromkeys(RANK_VARIABLES) | folders)
+    exports = dict.fromkeys(("SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"), "ALL")
+    return Task(component, None, shell(command), dict.fromkeys(RANK_VARIABLES) | folders | exports)
 
 
 def environment(folder: RunFolder) -> dict[str, str]:
@@ -103,11 +115,16 @@ class TaskProcess:
             who["GRIDLINK_RANK"] = str(task.rank)
             who[ONE_RANK] = " ".join(launcher_ranks())
         task.finished = task.doomed = False
-        files = {}
+        variables = changed({**environment(folder), **(env or {}), **who}, task.variables)
         with open(open_log(self.log), "ab") as output:
             for name, text in task.files.items():
                 (path := self.log.with_suffix(f".{name.lower()}")).write_text(text)
-                files[name] = str(path)
+                variables[name] = str(path)
+            for name, text in task.scripts.items():
+                (path := self.log.with_suffix(".bin")).mkdir(exist_ok=True)
+                (path / name).write_text(f"#!/bin/sh\n{text}\n")
+                (path / name).chmod(0o700)
+                variables["PATH"] = f"{path}{os.pathsep}{variables['PATH']}"
             self._start = self._echoed = output.tell()
             self._process = subprocess.Popen(
                 task.argv,
@@ -115,9 +132,7 @@ class TaskProcess:
                 stdout=output,
                 stderr=output,
                 cwd=cwd,
-                env=changed(
-                    {**environment(folder), **(env or {}), **who}, {**task.variables, **files}
-                ),
+                env=variables,
                 process_group=0,
             )
         self._gone = False

@@ -30,6 +30,9 @@ FLAGS = "-c", "-O2", "-fPIC"
 _HEADER = "ISO_Fortran_binding.h"
 _STUBS = "void gridlink_check(int status) {}\n"
 """What the probe links in place of the library, so that it needs no Python."""
+_STARTS = "Py_Initialize", "Py_InitializeEx", "Py_InitializeFromConfig", "Py_IsInitialized"
+_WRAPPED = "-Wl" + "".join(f",--wrap={name}" for name in _STARTS)
+"""See bindings/models_python.c."""
 
 
 class Library:
@@ -47,7 +50,7 @@ class Library:
         self._static = libpython().suffix == ".a"
         # Extension modules find the symbols of a static libpython in the program itself.
         python = [str(libpython()), "-Wl,--export-dynamic"] if self._static else ["-lgridlink_py"]
-        self._needs = [*python, "-lm", "-lpthread", "-ldl", "-lutil"]
+        self._needs = [*python, _WRAPPED, "-lm", "-lpthread", "-ldl", "-lutil"]
         self.libs = [f"-L{self.prefix}/lib", "-lgridlink", *self._needs]
 
     def build(self) -> None:
@@ -81,6 +84,8 @@ class Library:
 
     def _compile(self, scratch: Path) -> None:
         compile_embedded(self._cc, SOURCES / "gridlink.c", "apps.embedding.calls", scratch)
+        headers = f"-I{sysconfig.get_path('include')}"
+        run([*self._cc, *FLAGS, headers, SOURCES / "models_python.c"], scratch)
         if self._fc:
             self._compile_module(scratch)
             self._compile_descriptor(scratch)
@@ -172,7 +177,9 @@ def signpost(cc: list[str], archive: Path, made: Path) -> Path:
     With -L and -rpath instead, a conda environment's MPI, netCDF and libgfortran would take
     the place of the model's own, since they lie in the same folder.
     """
-    symbols = set(re.findall(r"\b_?Py\w+", run(["nm", "-u", archive.name], archive.parent)))
+    symbols = set(
+        re.findall(r"(?:\b|__real_)(_?Py\w+)", run(["nm", "-u", archive.name], archive.parent))
+    )
     source = archive.with_name("signpost.c")
     source.write_text("".join(f"void {symbol}(void) {{}}\n" for symbol in symbols))
     run([*cc, "-shared", "-fPIC", f"-Wl,-soname,{libpython()}", "-o", made, source])
@@ -207,7 +214,13 @@ def _headers_of(fc: list[str]) -> list[Path]:
 def libpython() -> Path:
     setting = sysconfig.get_config_vars()
     shared = Path(setting["LIBDIR"], f"libpython{setting['LDVERSION']}.so")
-    return shared.resolve() if shared.exists() else Path(setting["LIBPL"], setting["LIBRARY"])
+    for library in (shared, Path(setting["LIBPL"], setting["LIBRARY"])):
+        if library.exists():
+            return library.resolve()
+    raise ConfigError(
+        f"{shared.parent} has no {shared.name}. Install Python's library: python3-dev on Debian, "
+        "or libpython with conda."
+    )
 
 
 def _holds(stamp: Path, key: str) -> bool:

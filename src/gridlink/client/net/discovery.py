@@ -21,13 +21,21 @@ STARTED_TWICE = "started this process, though Gridlink runs the command once for
 RANK_VARIABLES = (
     "GRIDLINK_RANK",
     "OMPI_COMM_WORLD_RANK",
-    "PMIX_RANK",
     "PMI_RANK",
     "MV2_COMM_WORLD_RANK",
     "FLUX_TASK_RANK",
     "PALS_RANKID",
+    "PMIX_RANK",
     "SLURM_PROCID",
 )
+"""Launchers have srun start their daemons, whose last two variables the ranks inherit."""
+_SIZE_VARIABLES = {
+    "OMPI_COMM_WORLD_RANK": "OMPI_COMM_WORLD_SIZE",
+    "PMI_RANK": "PMI_SIZE",
+    "MV2_COMM_WORLD_RANK": "MV2_COMM_WORLD_SIZE",
+    "FLUX_TASK_RANK": "FLUX_JOB_SIZE",
+    "SLURM_PROCID": "SLURM_STEP_NUM_TASKS",
+}
 
 
 def find_folder(run: RunPlace = None) -> RunFolder:
@@ -60,6 +68,12 @@ def _refuse_hidden_launcher(component: str) -> None:
             )
 
 
+def _counts_fewer(variable: str, ranks: int) -> bool:
+    """Whether it is an outer launcher's, with too few processes to tell the ranks apart."""
+    size = os.environ.get(_SIZE_VARIABLES.get(variable, ""), "")
+    return size.isdecimal() and int(size) < ranks
+
+
 def find_rank(component: str, ranks: int, rank: int | None = None) -> int:
     """The only rank of a component needs no variable, and ignores those of an enclosing job."""
     if ranks > 1 and ONE_RANK in os.environ and os.environ.get("GRIDLINK_COMPONENT") == component:
@@ -67,7 +81,8 @@ def find_rank(component: str, ranks: int, rank: int | None = None) -> int:
     source = "rank="
     if rank is None:
         names = RANK_VARIABLES[:1] if ranks == 1 else RANK_VARIABLES
-        source = next((name for name in names if name in os.environ), "")
+        found = (name for name in names if name in os.environ)
+        source = min(found, key=lambda name: _counts_fewer(name, ranks), default="")
         if not source and ranks == 1:
             return 0
         text = os.environ.get(source, "").strip()
@@ -160,14 +175,15 @@ class RunLocator:
 
 
 def _refuse_other_host(folder: RunFolder, card: BrokerInfo) -> None:
-    """As under PBS or LSF, whose `mpirun` uses other nodes. A container may still reach it."""
+    """As in a batch job, whose `mpirun` uses other nodes. A container may still reach it."""
     if card.host in ("", socket.gethostname()) or folder.stopped_file.exists():
         return
     with socket.socket(socket.AF_UNIX) as probe:
         if probe.connect_ex("\0" + local_address(card.life)[1:]):
             raise ConfigError(
                 f"This rank runs on {socket.gethostname()}, but the brokers of {folder.path} serve "
-                f"only {card.host}. Outside Slurm, start one on each node, as in `mpirun -pernode "
+                f"only {card.host}. Under Slurm, start them with `gridlink run RUN.toml &`, which "
+                "needs no commands. Outside Slurm, start one on each node, as in `mpirun -pernode "
                 "gridlink broker RUN.toml --dir LOCAL_DIR --token-file FILE --listen 0.0.0.0 "
                 "--seeds A:7700,B:7700,C:7700`, and then the models with GRIDLINK_RUN=LOCAL_DIR."
             )

@@ -11,8 +11,9 @@ from gridlink.client.net.poller import Connection, Poller
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 
-_PATIENCE = 0.09
-"""A little under a put's first tick."""
+_PATIENCE = 0.59
+"""A little under a put's third tick. Far then has the digest written again, which a disk that is
+only slow pays for."""
 
 
 class Offers:

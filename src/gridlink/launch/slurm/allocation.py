@@ -54,6 +54,7 @@ _FAILED_TASK = re.compile(r"srun: error: \S+: tasks? (\d+)[\d,-]*: ")
 class Allocation(Launcher):
     stagger = 0.25
     """The slurmd of Slurm 22.05 can crash when two steps start on its node at once."""
+    needs_commands = False
 
     def __init__(
         self,
@@ -115,13 +116,19 @@ class Allocation(Launcher):
                 self.stop(failed=False)
             raise KeyboardInterrupt
         admin.forget_status(self.folder)
-        log.info("%d brokers serve on %s.", len(names), os.environ["SLURM_JOB_NODELIST"])
+        nodes = ",".join(group.setting("SLURM_JOB_NODELIST") for group in self._job.groups)
+        log.info("%d brokers serve on %s.", len(names), nodes)
+        if not self.tasks():
+            log.warning("They serve until `gridlink down --dir %s`.", self.folder.path)
         self._losses.start()
 
     def watch(self) -> None:
         """Each node restarts its own broker. One that cannot is lost, unless it is the first."""
         if self._sruns[0].poll() or "0" in _FAILED_TASK.findall(self._words()):
             raise self._step_failed()
+
+    def is_over(self) -> bool:
+        return bool(self.tasks())
 
     def await_machines(self) -> None:
         with suppress(GridlinkError):
@@ -268,7 +275,7 @@ class Allocation(Launcher):
     def _prepare_folder(self) -> list[str]:
         """Brokers are named by number, not by node, so the next job finds their data anywhere."""
         folder = self.folder
-        is_requeued = "SLURM_RESTART_COUNT" in os.environ
+        is_requeued = self._job.count_requeues() > 0
         deadline = time.monotonic() + self.run.lost if is_requeued else -inf
         while running := locks.running(folder):  # A dead node's locks may outlast it.
             if time.monotonic() > deadline:

@@ -113,7 +113,8 @@ def _mpi(job: Job, folder: RunFolder) -> Iterator[Finding]:
     if build.returncode:
         yield Finding("MPI", f"mpicc failed: {build.stderr.strip()}", "Load your models' MPI.")
         return
-    hosts = job.nodes if job.nodes[1:] else job.nodes * min(2, *job.cpus.values())
+    nodes = job.nodes_of(job.groups[0])
+    hosts = nodes if nodes[1:] else nodes * min(2, job.cpus[nodes[0]])
     one_world = f"makes one world of {len(hosts)} ranks."
 
     def fault(command: str, plugin: str = "") -> str:

@@ -8,35 +8,34 @@ CPUs of its dead steps back.
 import os
 import re
 import shlex
+import shutil
 import subprocess
 import sys
 from collections import Counter
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from functools import cached_property
+from itertools import groupby
 
 from gridlink.client.net.discovery import ONE_RANK
-from gridlink.errors import GridlinkError
+from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch.commands import calls_srun
-from gridlink.launch.tasks import Task, launcher_task, shell
+from gridlink.launch.slurm.groups import Group, own_groups, with_options
+from gridlink.launch.tasks import UNBOUND, Task, launcher_task, shell
 
 _CLASHING = tuple(
     f"SLURM_{name}" for name in ("NTASKS_PER_NODE", "CLUSTERS", "EXACT", "EXCLUSIVE", "HOSTFILE")
 )
 """Variables of the job or of a user's profile that srun would take for options."""
-_SRUN = ("srun", "--mem=0", "--export=ALL")
+_OF_THE_FIRST_GROUP = (
+    *("SLURM_NODELIST", "SLURM_JOB_NODELIST", "SLURM_NNODES", "SLURM_JOB_NUM_NODES"),
+    *("SLURM_NTASKS", "SLURM_NPROCS", "SLURM_TASKS_PER_NODE", "SLURM_JOB_CPUS_PER_NODE"),
+)
+_ANY_STEP = ("--mem=0", "--export=ALL")
 """With --mem=0 a step may use the job's memory, and takes none of it from the other steps."""
-_STEP = ("env", *(f"--unset={name}" for name in _CLASHING), *_SRUN)
+_RUNNING = re.compile(r"(?:RUNNING|RESIZING) (\S+) (\d+) (\S+)")
 _NO_PLUGIN = r"\bMpiDefault = (none|\(null\))"
 """As old and new releases of Slurm print it."""
-_UNBOUND = {
-    "SLURM_CPU_BIND": "none",
-    "OMPI_MCA_hwloc_base_binding_policy": "none",
-    "PRTE_MCA_hwloc_default_binding_policy": "none",
-    "HYDRA_BINDING": "none",
-    "I_MPI_PIN": "0",
-}
-"""Two launchers on one node would both bind from its first core."""
 
 
 def in_allocation() -> bool:
@@ -64,7 +63,13 @@ class Job:
             for name in [name for name in os.environ if name.startswith("SLURM_CPU_BIND")]:
                 del os.environ[name]
         self._id = os.environ["SLURM_JOB_ID"]
-        self.nodes = self._given = _hostnames(os.environ["SLURM_JOB_NODELIST"])
+        self.groups = own_groups()
+        self.group_of: dict[str, Group] = {}
+        self.cpus: dict[str, int] = {}
+        self.tasks: dict[str, int] = {}
+        for group in self.groups:
+            self._add_nodes(group)
+        self.nodes = self._given = list(self.group_of)
         """Without those that were dead from the start."""
         self.port = 20000 + int(self._id) % 10000  # below the kernel's ephemeral ports
         # One task's own id names the whole array. Any other job may have inherited these two.
@@ -72,12 +77,23 @@ class Job:
             self._id += f"_{os.environ['SLURM_ARRAY_TASK_ID']}"
         self._squeue = ("squeue", "--noheader", "--sort=i", f"--jobs={self._id}")
         """A heterogeneous job gets a line for each component. By id, its own comes first."""
-        self.threads = int(os.environ.get("SLURM_CPUS_PER_TASK", "1"))
-        self.cpus = self._by_node(os.environ["SLURM_JOB_CPUS_PER_NODE"])
-        self.tasks = self._by_node(os.environ.get("SLURM_TASKS_PER_NODE", ""))
+        self._clashing = {*_CLASHING, *(g.variable(n) for g in self.groups for n in _CLASHING)}
+        self._srun = "env", *(f"--unset={name}" for name in sorted(self._clashing)), "srun"
 
-    def _by_node(self, text: str) -> dict[str, int]:
-        return dict(zip(self.nodes, node_counts(text), strict=False))
+    def _add_nodes(self, group: Group) -> None:
+        nodes = _hostnames(group.setting("SLURM_JOB_NODELIST"))
+        if shared := self.group_of.keys() & nodes:
+            raise ConfigError(f"Two groups of the job share {min(shared)}. Ask for --exclusive.")
+        self.group_of |= dict.fromkeys(nodes, group)
+        for counts, name in ((self.cpus, "JOB_CPUS_PER_NODE"), (self.tasks, "TASKS_PER_NODE")):
+            counts.update(zip(nodes, node_counts(group.setting(f"SLURM_{name}")), strict=False))
+
+    def room(self, node: str) -> int:
+        """For how many ranks it has CPUs."""
+        return self.cpus[node] // self.group_of[node].threads
+
+    def nodes_of(self, group: Group) -> list[str]:
+        return [node for node in self.nodes if self.group_of[node] == group]
 
     def leave_out(self, dead: Collection[str]) -> None:
         self.nodes = [node for node in self.nodes if node not in dead]
@@ -85,14 +101,25 @@ class Job:
 
     def memory(self, node: str) -> float:
         """The bytes that Slurm lets the job use there."""
-        by_cpu = int(os.environ.get("SLURM_MEM_PER_CPU", "0")) * self.cpus[node]
-        return (int(os.environ.get("SLURM_MEM_PER_NODE", "0")) or by_cpu) * 2**20 or float("inf")
+        setting = self.group_of[node].setting
+        by_cpu = int(setting("SLURM_MEM_PER_CPU", "0")) * self.cpus[node]
+        return (int(setting("SLURM_MEM_PER_NODE", "0")) or by_cpu) * 2**20 or float("inf")
 
     def what_is_left(self) -> tuple[float, list[str]]:
         """Seconds, and nodes. A job that is being ended gives its nodes back, and loses none."""
-        state, left, count, nodes, *_ = *_ask(*self._squeue, "--format=%T %L %D %N"), ""
-        whole = int(count) == len(self._given) or state not in ("RUNNING", "RESIZING")
-        return seconds_left(left), self.nodes if whole else _hostnames(nodes)
+        words = _ask(*self._squeue, "--format=%T %L %D %N")
+        if not _RUNNING.match(said := " ".join(words)):
+            return seconds_left(words[1]), self.nodes
+        lefts, counts, nodes = zip(*_RUNNING.findall(said)[: len(self.groups)], strict=True)
+        whole = sum(map(int, counts)) == len(self._given)
+        return min(map(seconds_left, lefts)), self.nodes if whole else _hostnames(",".join(nodes))
+
+    def count_requeues(self) -> int:
+        """And correct Slurm's variable, which a job inherits from the one that submits it."""
+        name = "SLURM_RESTART_COUNT"
+        if name in os.environ and _ask(*self._squeue, "--Format=restartcnt:10")[0] == "0":
+            del os.environ[name]
+        return int(os.environ.get(name, "0"))
 
     def requeue(self) -> None:
         """Or cancel a batch job that forbids it.
@@ -106,8 +133,9 @@ class Job:
         command = ("scontrol", "requeue") if may_requeue == "1" else ("scancel",)
         _ask(*command, self._id, answers=False)
 
-    def has_gpus(self, field: str) -> bool:
-        return "gpu" in " ".join(_ask(*self._squeue, f"--Format=jobid,tres-per-{field}:200")[:2])
+    def has_gpus(self, group: Group, field: str) -> bool:
+        said = " ".join(_ask(*self._squeue, f"--Format=jobid:20:,tres-per-{field}:200;"))
+        return "gpu" in "".join(said.split(";")[group.number : group.number + 1])
 
     def first_address(self) -> str:
         """By which Slurm reaches the first node, and so can a login node."""
@@ -137,40 +165,64 @@ class Job:
         With `as_one`, a task that fails ends all. Slingshot has three VNIs for a node's steps, and
         TCP needs none.
         """
-        return [
-            *self._everywhere(nodes, tasks),
+        return self._everywhere(
+            nodes,
+            tasks,
             *("--mpi=none", "--whole", "--distribution=cyclic", "--no-kill", "--wait=0"),
             *(["--network=no_vni"] if "switch/hpe_slingshot" in self._settings else []),
             f"--kill-on-bad-exit={as_one:d}",
             *shell('trap "" USR1 USR2; exec "$@"'),
             *("sh", sys.executable, "-P", "-m", module, *words),
-        ]
+        )
 
-    def _everywhere(self, nodes: Sequence[str], tasks: int) -> list[str]:
-        return [
-            *(*_STEP, "--job-name=gridlink.service", "--label", "--overlap", "--overcommit"),
-            *("--cpu-bind=none", f"--nodes={len(nodes)}", f"--ntasks={tasks}"),
-            *([] if nodes == self._given else [f"--nodelist={','.join(nodes)}"]),
-        ]
+    def _everywhere(self, nodes: Sequence[str], tasks: int, *words: str) -> list[str]:
+        """One step, with a part for each group. Its first tasks are on the nodes, in order."""
+        parts: list[str] = []
+        for group, members in groupby(nodes, self.group_of.__getitem__):
+            own = list(members)
+            extra = tasks - len(nodes) if own[-1] == nodes[-1] else 0
+            parts += [
+                *(":", *group.options, *_ANY_STEP, "--job-name=gridlink.service", "--label"),
+                *("--overlap", "--overcommit", "--cpu-bind=none"),
+                *(f"--nodes={len(own)}", f"--ntasks={len(own) + extra}"),
+                *([] if nodes == self._given else [f"--nodelist={','.join(own)}"]),
+                *words,
+            ]
+        return [*self._srun, *parts[1:]]
 
-    def counted_step(self, component: str, command: str, ranks: int, patience: int) -> Task:
+    def counted_step(
+        self, component: str, command: str, ranks: int, group: Group, patience: int
+    ) -> Task:
         """A step for which Slurm finds free CPUs and GPUs, or fails to within `patience`."""
-        nodes = f"--nodes=1-{min(ranks, len(self.nodes))}"
-        options = ("--exact", nodes, f"--immediate={patience}")
-        return Task(component, None, [*_STEP, *options, *self._ranks(component, command, ranks)])
+        nodes = f"--nodes=1-{min(ranks, len(self.nodes_of(group)))}"
+        step = [*self._srun, "--exact", nodes, f"--immediate={patience}"]
+        return Task(component, None, [*step, *self._ranks(component, command, ranks, group)])
+
+    def launcher_step(self, component: str, command: str, group: Group) -> Task:
+        """Every srun is sent to the group, also one that a script or `mpirun` calls."""
+        task = launcher_task(component, with_options(command, group) if group.number else command)
+        names = "SLURM_JOB_NAME", *(each.variable("SLURM_JOB_NAME") for each in self.groups)
+        task.variables = {**task.variables, **dict.fromkeys(names, component)}  # of its steps
+        if group.number:
+            srun = shlex.join([shutil.which("srun") or "false", *group.options])
+            task.scripts = {"srun": f'exec {srun} "$@"'}
+            own = {name: group.setting(name) or None for name in _OF_THE_FIRST_GROUP}
+            task.variables = {**task.variables, **own}
+        return task
 
     def placed_step(
         self, component: str, command: str, hosts: list[str], own_launcher: bool
     ) -> Task:
         """To any launcher, the job appears to be just `hosts`."""
-        counts = Counter(hosts)
+        counts, group = Counter(hosts), self.group_of[hosts[0]]
         for_hydra = "".join(f"{host}:{count}\n" for host, count in counts.items())
         files = dict.fromkeys(("HYDRA_HOST_FILE", "I_MPI_HYDRA_HOST_FILE"), for_hydra)
         by_srun = not own_launcher or calls_srun(command)
         # Another launcher has srun start one daemon on each node, and that takes the first lines.
         order = hosts if by_srun else [*counts, *(counts - Counter(set(hosts))).elements()]
         files["SLURM_HOSTFILE"] = "".join(f"{host}\n" for host in order)
-        variables: dict[str, str | None] = dict.fromkeys((*_CLASHING, "SLURM_MEM_PER_CPU"))
+        unset = *self._clashing, "SLURM_MEM_PER_CPU", group.variable("SLURM_MEM_PER_CPU")
+        variables: dict[str, str | None] = dict.fromkeys(unset)
         variables |= {
             **dict.fromkeys(("SLURM_NODELIST", "SLURM_JOB_NODELIST"), ",".join(counts)),
             **dict.fromkeys(("SLURM_NNODES", "SLURM_JOB_NUM_NODES"), str(len(counts))),
@@ -184,25 +236,25 @@ class Job:
             "PRTE_MCA_ras_base_launch_orted_on_hn": "1",
         }
         if not own_launcher:
-            step = [*_SRUN, "--overlap", *self._ranks(component, command, len(hosts))]
+            step = ["srun", "--overlap", *self._ranks(component, command, len(hosts), group)]
             return Task(component, None, step, variables, files)
         if by_srun:
             variables["SLURM_KILL_BAD_EXIT"] = os.environ.get("SLURM_KILL_BAD_EXIT", "1")
             if len(hosts) > 1 and self._mpi_plugin:
                 variables["SLURM_MPI_TYPE"] = self._mpi_plugin
-        task = launcher_task(component, command)
+        task = self.launcher_step(component, command, group)
         task.variables, task.files = {**task.variables, **variables}, files
         return task
 
-    def _ranks(self, component: str, command: str, ranks: int) -> list[str]:
+    def _ranks(self, component: str, command: str, ranks: int, group: Group) -> list[str]:
         """Slurm signals every process. The shell outlives a request for a checkpoint, and on
         SIGTERM it waits for the rank, since its exit would end the step."""
         # Slurm 24.11 refuses this option beside a job's --cpus-per-gpu.
-        cpus = [f"--cpus-per-task={self.threads}"] if "SLURM_CPUS_PER_TASK" in os.environ else []
+        cpus = [f"--cpus-per-task={group.threads}"] if group.setting("SLURM_CPUS_PER_TASK") else []
         traps = "trap : USR1 USR2; trap 'exit 143' TERM"
         start = f"{traps}; export GRIDLINK_RANK=$SLURM_PROCID {ONE_RANK}=''"
         return [
-            *("--kill-on-bad-exit=1", "--wait=0", "--label"),
+            *(*group.options, *_ANY_STEP, "--kill-on-bad-exit=1", "--wait=0", "--label"),
             *(f"--job-name={component}", f"--ntasks={ranks}", *cpus),
             *([f"--mpi={self._mpi_plugin}"] if ranks > 1 and self._mpi_plugin else []),
             *shell(f"{start}; eval {shlex.quote(command)}"),
@@ -217,14 +269,15 @@ class Job:
         """
         if "SLURM_MPI_TYPE" in os.environ or not re.search(_NO_PLUGIN, self._settings):
             return ""
-        trial = [*self._everywhere(self.nodes, len(self.nodes)), "--mpi=pmix", "true"]
+        nodes = self.nodes_of(self.group_of[self.nodes[0]])
+        trial = self._everywhere(nodes, len(nodes), "--mpi=pmix", "true")
         failed = subprocess.run(trial, stdin=subprocess.DEVNULL, capture_output=True).returncode
         return "" if failed else "pmix"
 
 
 def unbind(task: Task) -> None:
     """For a placed step that shares a node. The kernel then balances the ranks over its CPUs."""
-    task.variables = {**task.variables, **_UNBOUND, "SLURM_WHOLE": "1"}
+    task.variables = {**task.variables, **UNBOUND, "SLURM_WHOLE": "1"}
 
 
 def unreached(words: str) -> set[str]:

@@ -146,10 +146,10 @@ class Losses:
         return sorted(found, key=lambda node: (seats[node], node == first, homes.count(node)))
 
     def _with_room(self, node: str, heirs: list[str]) -> str:
-        place = self._job.nodes.index
-        if self._steps.has_gpus or not (moving := self._notes.memory(place(node))):
+        place, group = self._job.nodes.index, self._job.group_of[node]
+        if self._steps.has_gpus(group) or not (moving := self._notes.memory(place(node))):
             return ""
-        for heir in heirs:
+        for heir in self._steps.alike(node, heirs):
             if there := self._notes.memory(place(heir)):
                 need = max(moving.used, self._planned.get(node, 0))
                 need += max(there.used, self._planned.get(heir, 0))

@@ -2,7 +2,7 @@
 
 A node's name usually leads to its management network. Link speeds alone do not tell either: a
 bridge claims one, and leads nowhere. So one task on each node dials every address, and the last
-node times a stream to each. The first task prints what to dial, and srun gives it to all as input.
+node times a stream to each. A step of its own on the first node says what to dial.
 """
 
 import os
@@ -12,7 +12,8 @@ import subprocess
 import sys
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from ipaddress import ip_address
 from pathlib import Path
 
@@ -51,38 +52,55 @@ class _Offer(Struct):
 
 def survey(job: Job, switches: dict[str, str] | None = None) -> list[Network]:
     """For a job of two nodes or more. It notes each node's switch, where Slurm knows that."""
-    count = len(job.nodes)
+    first, *others = job.nodes
+    said: list[tuple[str, str]] = []
+    """The tasks' findings, by node."""
+    complaints: list[str] = []
+
+    def hear(lines: Iterable[str], nodes: list[str]) -> str:
+        """Up to the first node's offer, if it comes."""
+        for line in lines:
+            label, _, words = line.strip().partition(": ")
+            if words.startswith('{"networks"'):
+                return words
+            if words.startswith('[{"interface"'):
+                said.append((nodes[int(label)], words))
+            elif not words.startswith(_SWITCH):
+                complaints.append(line)
+            elif switches is not None:
+                switches[nodes[int(label)]] = words.removeprefix(_SWITCH)
+        return ""
+
+    with _step(job, [first]) as listener:
+        if offer := hear(listener, [first]):
+            with _step(job, others, offer) as diallers:
+                hear(diallers, others)
+    if len(said) < len(others):
+        words = "".join(complaints[:20])
+        raise GridlinkError(f"Gridlink could not start on the job's nodes:\n{words}")
+    networks = msgspec.json.decode(offer, type=_Offer).networks
+    for node, words in said:
+        found = msgspec.json.decode(words, type=list[Network])
+        for network, theirs in zip(networks, found, strict=True):
+            network.link = min(network.link, theirs.link)
+            network.rate = max(network.rate, theirs.rate)
+            network.unreached_by += [node for _ in theirs.unreached_by]
+    return networks
+
+
+@contextmanager
+def _step(job: Job, nodes: list[str], *words: str) -> Iterator[Iterable[str]]:
+    """Its lines. At the end, its input is closed."""
     with subprocess.Popen(
-        job.service(job.nodes, count, __name__),
+        job.service(nodes, len(nodes), __name__, *words),
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
     ) as srun:
-        assert srun.stdin and srun.stdout
-        networks: list[Network] = []
-        heard, others = 0, []
-        for line in srun.stdout:
-            label, _, words = line.strip().partition(": ")
-            if words.startswith('{"networks"'):
-                networks = msgspec.json.decode(words, type=_Offer).networks
-                print(words, file=srun.stdin, flush=True)
-            elif words.startswith('[{"interface"'):
-                found = msgspec.json.decode(words, type=list[Network])
-                for network, theirs in zip(networks, found, strict=True):
-                    network.link = min(network.link, theirs.link)
-                    network.rate = max(network.rate, theirs.rate)
-                    network.unreached_by += [job.nodes[int(label)] for _ in theirs.unreached_by]
-                if (heard := heard + 1) == count - 1:
-                    srun.stdin.close()
-            elif words.startswith(_SWITCH):
-                if switches is not None:
-                    switches[job.nodes[int(label)]] = words.removeprefix(_SWITCH)
-            else:
-                others.append(line)
-    if heard < count - 1:
-        raise GridlinkError(f"Gridlink could not start on the job's nodes:\n{''.join(others[:20])}")
-    return networks
+        assert srun.stdout
+        yield srun.stdout
+        srun.communicate()
 
 
 def choose(networks: list[Network], interface: str = "") -> Network:
@@ -134,8 +152,7 @@ def _listen() -> None:
         sys.stdin.read()
 
 
-def _dial(timed: bool) -> None:
-    offer = msgspec.json.decode(sys.stdin.readline(), type=_Offer)
+def _dial(offer: _Offer, timed: bool) -> None:
     links = {network.address: network.link for network in own_networks()}
     for network in offer.networks:
         network.unreached_by = [socket.gethostname()]
@@ -163,7 +180,8 @@ if __name__ == "__main__":
     levels = os.environ.get("SLURM_TOPOLOGY_ADDR_PATTERN", "node").count(".")
     if switch := os.environ.get("SLURM_TOPOLOGY_ADDR", "").split(".")[:levels]:
         print(_SWITCH + ".".join(switch), flush=True)
-    if task := int(os.environ["SLURM_PROCID"]):
-        _dial(timed=task == int(os.environ["SLURM_NTASKS"]) - 1)
+    if sys.argv[1:]:
+        is_last = int(os.environ["SLURM_PROCID"]) == int(os.environ["SLURM_NTASKS"]) - 1
+        _dial(msgspec.json.decode(sys.argv[1], type=_Offer), timed=is_last)
     else:
         _listen()

@@ -3,16 +3,17 @@
 import os
 import re
 from collections import Counter
-from functools import cached_property
+from functools import cache
 
 from gridlink.client.joining.mpi_world import NAME_A_PLUGIN
-from gridlink.config.spec import RunSpec
+from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.commands import starts
 from gridlink.launch.crash_report import Crash, failure
+from gridlink.launch.slurm.groups import Group
 from gridlink.launch.slurm.job import Job, unbind
 from gridlink.launch.slurm.layout import Layout, lay_out, shares_a_node
-from gridlink.launch.tasks import Task, launcher_task
+from gridlink.launch.tasks import Task
 
 LEAST_PATIENCE = 10
 """Seconds for which a step waits for its CPUs, if `timeouts.lost` is shorter."""
@@ -25,11 +26,14 @@ class ComponentSteps:
     def __init__(self, run: RunSpec, job: Job, spares: int) -> None:
         self._run, self._job = run, job
         self._specs = {name: spec for name, spec in run.components.items() if spec.command}
+        self._groups = {name: self._group_named_by(name) for name in self._specs}
+        self._has_gpus = cache(job.has_gpus)
         self._layout = self._lay_out(spares)
         if counted := self._why_slurm_places():
             if spares:
                 raise ConfigError(f"Gridlink cannot move ranks to a spare, since {counted}.")
-            self._refuse_competing_for_gpus()
+            for group in job.groups:
+                self._refuse_competing_for_gpus(group)
         self._placed = not counted
         self.tasks = {name: self._task(name) for name in self._specs}
 
@@ -42,9 +46,8 @@ class ComponentSteps:
         """How many ranks each node has."""
         return Counter(seat for hosts in self._layout.values() for seat in hosts)
 
-    @cached_property
-    def has_gpus(self) -> bool:
-        return any(map(self._job.has_gpus, ("node", "task")))
+    def has_gpus(self, group: Group) -> bool:
+        return self._has_gpus(group, "node") or self._has_gpus(group, "task")
 
     def why_fixed(self, struck: list[str]) -> str:
         """Why these components cannot begin again on other nodes, if they cannot."""
@@ -53,10 +56,14 @@ class ComponentSteps:
                 return f"{name} has no checkpoint_every"
         return "" if self._placed else "Slurm places the ranks"
 
+    def alike(self, node: str, others: list[str]) -> list[str]:
+        """Those that could run its ranks, which stay in their group."""
+        return [other for other in others if self._job.group_of[other] == self._job.group_of[node]]
+
     def spare_for(self, node: str, others: list[str]) -> str:
         seats, job = self.seats(), self._job
-        free = (other for other in others if not seats[other])
-        return next((other for other in free if job.cpus[other] >= seats[node] * job.threads), "")
+        free = (other for other in self.alike(node, others) if not seats[other])
+        return next((other for other in free if job.room(other) >= seats[node]), "")
 
     def move(self, node: str, heir: str, struck: list[str]) -> None:
         """The struck components' steps are doomed, and begin again with the heir."""
@@ -77,19 +84,38 @@ class ComponentSteps:
             task.argv, task.variables, task.files = moved.argv, moved.variables, moved.files
             task.doomed = True
 
+    def _group_named_by(self, component: str) -> Group:
+        number, groups = self._specs[component].het_group or 0, self._job.groups
+        if number >= len(groups):
+            raise ConfigError(
+                f"{component} has het_group = {number}, and the job's last group is "
+                f"{len(groups) - 1}. Add a group with `#SBATCH hetjob`, or change the run file."
+            )
+        return groups[number]
+
+    def _specs_in(self, group: Group) -> dict[str, ComponentSpec]:
+        return {name: spec for name, spec in self._specs.items() if self._groups[name] == group}
+
     def _lay_out(self, spares: int) -> Layout:
-        job = self._job
-        if spares and len(job.nodes) < spares + 2:
-            raise ConfigError(f"--spares {spares} needs a job of {spares + 2} nodes or more.")
-        nodes = job.nodes[: len(job.nodes) - spares]
-        ranks = {n: s.ranks for n, s in self._specs.items() if starts(s) != "and places its ranks"}
-        room = {node: job.cpus[node] // job.threads for node in nodes}
+        parts = (self._lay_out_in(group, spares) for group in dict.fromkeys(self._groups.values()))
+        return {name: hosts for part in parts for name, hosts in part.items()}
+
+    def _lay_out_in(self, group: Group, spares: int) -> Layout:
+        job, nodes = self._job, self._job.nodes_of(group)
+        if spares and len(nodes) < (least := spares + 1 + group.is_whole_job):
+            what = "a job" if group.is_whole_job else "groups"
+            raise ConfigError(f"--spares {spares} needs {what} of {least} nodes or more.")
+        nodes, specs = nodes[: len(nodes) - spares], self._specs_in(group)
+        ranks = {n: s.ranks for n, s in specs.items() if starts(s) != "and places its ranks"}
+        room = {node: job.room(node) for node in nodes}
         asked = {node: min(job.tasks.get(node, 0), room[node]) for node in nodes}
         if (needed := sum(ranks.values())) > sum(room.values()):
+            whole = "the job" if group.is_whole_job else f"group {group.number} of the job"
             raise ConfigError(
-                f"The components need {needed * job.threads} CPUs, and the job has "
-                f"{sum(room.values()) * job.threads}{' without its spares' if spares else ''}. "
+                f"The components need {needed * group.threads} CPUs, and {whole} has "
+                f"{sum(room.values()) * group.threads}{' without its spares' if spares else ''}. "
                 "Ask Slurm for more tasks."
+                + ("" if group.is_whole_job else " Or give some of them another het_group.")
             )
         return lay_out(ranks, asked if needed <= sum(asked.values()) else room)
 
@@ -97,20 +123,20 @@ class ComponentSteps:
         """Only Slurm knows which CPUs such a command has taken, or which GPUs are free."""
         for name in self._specs.keys() - self._layout.keys():
             return f"the command of {name} chooses its own nodes or CPUs"
-        crowded = any(shares_a_node(self._layout, name) for name in self._layout)
-        if len(self._specs) > 1 and self._job.has_gpus("job"):
-            return "the job's GPUs were asked for with --gpus, and not for each node or task"
-        if crowded and self.has_gpus:
-            return "components would share a node's GPUs, unless the job has more nodes"
+        for name, group in self._groups.items():
+            if len(self._specs_in(group)) > 1 and self._has_gpus(group, "job"):
+                return "the job's GPUs were asked for with --gpus, and not for each node or task"
+            if shares_a_node(self._layout, name) and self.has_gpus(group):
+                return "components would share a node's GPUs, unless the job has more nodes"
         return ""
 
-    def _refuse_competing_for_gpus(self) -> None:
+    def _refuse_competing_for_gpus(self, group: Group) -> None:
         """Each step, on so many nodes, asks again for the job's --gpus and its --gres."""
-        job = self._job
-        steps = [spec.ranks for spec in self._specs.values() if starts(spec) == "one rank"]
+        steps = [s.ranks for s in self._specs_in(group).values() if starts(s) == "one rank"]
         if len(steps) < 2 or "SLURM_STEP_GRES" in os.environ or "SLURM_OVERLAP" in os.environ:
             return
-        if job.has_gpus("job") or (sum(steps) > len(job.nodes) and job.has_gpus("node")):
+        crowded = sum(steps) > len(self._job.nodes_of(group))
+        if self._has_gpus(group, "job") or (crowded and self._has_gpus(group, "node")):
             raise ConfigError(
                 "Slurm gives a step all the job's GPUs on its nodes, so one component would keep "
                 "the others from starting. Ask for them with --gpus-per-task. Or ask with --gres, "
@@ -121,17 +147,17 @@ class ComponentSteps:
     def _task(self, name: str) -> Task:
         spec, how = self._specs[name], starts(self._specs[name])
         if how == "and places its ranks":
-            task = launcher_task(name, spec.command)
-            task.variables = {**task.variables, "SLURM_JOB_NAME": name}  # It names the steps.
-            return task
+            return self._job.launcher_step(name, spec.command, self._groups[name])
         if how == "one rank" and not self._placed:
             patience = max(LEAST_PATIENCE, round(self._run.lost))
-            return self._job.counted_step(name, spec.command, spec.ranks, patience)
+            return self._job.counted_step(
+                name, spec.command, spec.ranks, self._groups[name], patience
+            )
         task = self._job.placed_step(name, spec.command, self._layout[name], how == "its ranks")
         if shares_a_node(self._layout, name) or not self._placed:
             unbind(task)
         seats = self.seats()
-        if any(seats[n] * self._job.threads > self._job.cpus[n] for n in self._layout[name]):
+        if any(seats[n] > self._job.room(n) for n in self._layout[name]):
             unbind(task)
             task.variables = {**task.variables, **_OVERCOMMITTED}
         return task
