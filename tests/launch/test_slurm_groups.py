@@ -40,7 +40,8 @@ def job(run, *options, body=RUN, steer=""):
 
 
 @pytest.mark.parametrize(
-    "launcher", ["", "mpirun -n 4", f"{shutil.which('srun')} -n 4", "srun --exact -N 2 -n 4 -m cyclic"]
+    "launcher",
+    ["", "mpirun -n 4", f"{shutil.which('srun')} -n 4", "srun --exact -N 2 -n 4 -m cyclic"],
 )
 def test_each_component_runs_in_its_group(start_run, monkeypatch, launcher):
     run = start_run(in_group(1, launched(launcher, monkeypatch, 4)), up=False)

@@ -35,7 +35,7 @@ class WriteBatcher:
         self.busy_since: float | None = None
         """When the batch that is being committed left."""
         self._took = 0.0
-        self._alarm = Timer(env, self._commit)
+        self._alarm, self._gathering = Timer(env, self._commit), Timer(env, self._commit)
 
     def load(self, prefix: str, kind: type[Any]) -> dict[str, Any]:
         return {
@@ -57,7 +57,7 @@ class WriteBatcher:
     def hurry(self, action: Callable[[], None]) -> None:
         """As `after`, for what a model waits for: with little pause, and before the broadcast."""
         self._urgent.append(action)
-        self._alarm.set(gathering_time(self._took))
+        self._gathering.set(gathering_time(self._took))
 
     def replace_all(self, records: dict[str, Any]) -> None:
         """And end this term, so that the next one reads them. Half of them count as none."""
@@ -77,9 +77,11 @@ class WriteBatcher:
     def end(self) -> None:
         self._deposed = None
         self._alarm.cancel()
+        self._gathering.cancel()
 
     def _commit(self) -> None:
-        if self.busy_since is not None or not (self._dirty or self._after or self._urgent):
+        is_early = self.busy_since is not None or self._gathering.pending
+        if is_early or not (self._dirty or self._after or self._urgent):
             return
         # A batch may take several swaps. The keys that depend on each other go in the first.
         order = sorted(self._dirty, key=lambda key: not key.startswith(("run", "comp", "ranks")))
@@ -104,7 +106,8 @@ class WriteBatcher:
                 return
             if not done:
                 return self._deposed()
-            self.busy_since, self._took = None, self._env.now() - began
+            self.busy_since = None
+            self._took = self._env.now() - began if batch else self._took
             self.committed.update(batch)
             self._alarm.set(0 if self._urgent else self.pace)
             for action in urgent:
