@@ -22,7 +22,7 @@ CHAOS = [
     "--bulky --behind 2 --hasty --durability memory --guests",
     "--dense --durability memory",
     f"--hasty --durability disk --only {SICK}",
-    f"--hasty --durability memory --only {SICK} lasting_cut",
+    f"--hasty --durability memory --only {SICK} lasting_cut block_ranks",
     "--bulky --behind 1 --hasty --durability disk --tls --fortran ice viewer",
 ]
 STORIES = [

@@ -33,7 +33,7 @@ from tests.chaos.network import Network, address
 PATIENCE = 120
 """Seconds before a wait is called a hang. It is no speed limit."""
 SEEDS = range(3)
-_PORT = 7700
+PORT = 7700
 
 
 class Breakdown(Exception):
@@ -96,7 +96,7 @@ class Cluster:
         words = ["gridlink", "broker", self.records / "run.toml", "--dir", folder]
         words += ["--name", name, "--machine", name]
         if self.network:
-            seeds = ",".join(f"{address(seed)}:{_PORT}" for seed in SEEDS)
+            seeds = ",".join(f"{address(seed)}:{PORT}" for seed in SEEDS)
             words += ["--seeds", seeds, "--token-file", self.path / "token"]
             words += ["--listen", address(machine)]
         return self._start(machine, words, log or self.log(machine))
@@ -262,7 +262,7 @@ class Cluster:
 
     def _ask_etcd(self, seed, method, **request):
         login = seed_login(self.disk(0) / "etcd")
-        with closing(Gateway([f"https://{address(seed)}:{_PORT + 1}"], login)) as gateway:
+        with closing(Gateway([f"https://{address(seed)}:{PORT + 1}"], login)) as gateway:
             return gateway.call(f"maintenance/{method}", request)
 
     def _listens(self, machine):

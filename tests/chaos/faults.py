@@ -23,7 +23,7 @@ from gridlink.launch.recover import recover
 from gridlink.wire import stamp
 from gridlink.wire.identity import Identity, new_id
 from tests.chaos import interrupts
-from tests.chaos.cluster import PATIENCE, SEEDS, Breakdown, send
+from tests.chaos.cluster import PATIENCE, PORT, SEEDS, Breakdown, send
 
 _BEYOND = 20
 """More steps than the models can take on what they have already been sent or allowed."""
@@ -282,6 +282,22 @@ class Faults:
     def kill_rank(self, rank):
         send(self._cluster.rank_processes(rank), signal.SIGKILL)
         yield
+
+    def block_ranks(self, _):
+        """One machine's ranks cannot reach their far holder, until the run has gone on."""
+        cluster, ocean = self._cluster, ("ocean", 0)
+        ranks = cluster.wait("a status", cluster.status).ranks
+        names = next(rank.holders for rank in ranks if (rank.component, rank.rank) == ocean)
+        holders = [cluster.names.index(name) for name in names]
+        if len(holders) < 2:
+            yield
+            return
+        near, far = holders
+        cluster.network.shut(far, PORT, near, but_for=cluster.brokers[near].pid)
+        beyond = cluster.furthest() + _BEYOND
+        yield
+        cluster.wait("the ranks to go through near", lambda: cluster.furthest() > beyond)
+        cluster.network.shut(far, PORT)
 
     def pause_rank(self, rank):
         yield from self._pause(self._cluster.rank_processes(rank))

@@ -27,7 +27,7 @@ SOLOS |= {
 """These wait for the run to act, so nothing else strikes meanwhile."""
 KINDS = LOSSES | PAUSES | CUTS | RANKS | SIGNALS | SOLOS
 EXTRAS = {"lasting_cut": 5, "abandon_guest": 2, "down_and_redecompose": 12}
-EXTRAS |= {"lose_packets": 6, "foreign_disk": 5, "copy_folder": 5}
+EXTRAS |= {"lose_packets": 6, "foreign_disk": 5, "copy_folder": 5, "block_ranks": 4}
 EXTRAS |= {"slow_link": 5, "starve_broker": 4, "suspend_all": 3, "lose_quorum": 2}
 DISKS = {"fill_disk": 5, "stick_disk": 5, "restart_on_stuck_disk": 3, "down_on_stuck_disk": 3}
 EXTRAS |= DISKS
@@ -47,7 +47,7 @@ class Nemesis:
             kind: (KINDS | EXTRAS)[kind]
             for kind in kinds
             if cluster.network or kind not in (*CUTS, "lasting_cut", "lose_packets")
-            if cluster.network or kind not in ("slow_link", "lose_quorum")
+            if cluster.network or kind not in ("slow_link", "lose_quorum", "block_ranks")
             if cluster.disks or kind not in DISKS
         }
         self.faults = []

@@ -100,6 +100,17 @@ class Network:
         script = "flush chain ip chaos lossy\n" + rule * bool(percent) + "\n"
         _run(*self.enter(machine), "nft", "-f", "-", script=script)
 
+    def shut(self, machine, port, sender=None, but_for=0):
+        """To all of the sender but one process's open connections. With no sender, to nobody."""
+        script = "flush chain ip chaos lossy\n"
+        if sender is not None:
+            flows = subprocess.check_output([*self.enter(sender), "ss", "-tanpH"], text=True)
+            own = (flow.split()[3] for flow in flows.splitlines() if f"pid={but_for}," in flow)
+            ports = ", ".join({each.rpartition(":")[2] for each in own})
+            source = f"ip saddr {address(sender)} tcp sport != {{ {ports} }}"
+            script += f"add rule ip chaos lossy {source} tcp dport {port} drop\n"
+        _run(*self.enter(machine), "nft", "-f", "-", script=script)
+
     def limit(self, machine, mbit):
         """Both ways: where packets leave the machine, and where they leave the switch for it."""
         bucket = f"root tbf rate {mbit}mbit burst 128kb latency 50ms" if mbit else "root pfifo"

@@ -1,4 +1,4 @@
-"""A lost copy of a large backlog is made behind the new puts."""
+"""A large backlog is copied behind the new puts, and spills while there is memory to spare."""
 
 import numpy as np
 
@@ -21,13 +21,23 @@ def ask_once_let(copy, digests, urgent):
 
 BacklogCopy._ask = ask_once_let
 """
+SHORT_MEMORY = """
+import psutil
+
+real = psutil.virtual_memory
+psutil.virtual_memory = lambda: real()._replace(available=150 << 20)
+"""
+
+
+def customize(source, tmp_path, monkeypatch):
+    (site := tmp_path / "site").mkdir()
+    (site / "sitecustomize.py").write_text(source)
+    monkeypatch.setenv("PYTHONPATH", str(site), prepend=":")
 
 
 def test_puts_go_on_while_a_backlog_is_copied_and_a_checkpoint_waits(story, tmp_path, monkeypatch):
-    (site := tmp_path / "site").mkdir()
-    (site / "sitecustomize.py").write_text(HELD_COPY)
+    customize(HELD_COPY, tmp_path, monkeypatch)
     (hold := tmp_path / "hold").touch()
-    monkeypatch.setenv("PYTHONPATH", str(site), prepend=":")
     monkeypatch.setenv("HOLD", str(hold))
     text = table("storage", memory="8MiB") + pair({"checkpoint_every": 1200}, max_behind=1000)
     run = story(text, brokers=4)
@@ -49,3 +59,16 @@ def test_puts_go_on_while_a_backlog_is_copied_and_a_checkpoint_waits(story, tmp_
     run.holders("air")
     run.kill_broker(own)
     read(air, *range(0, 1200, 10), cells=CELLS)
+
+
+def test_a_backlog_spills_before_its_holders_run_out_of_memory(story, tmp_path, monkeypatch):
+    customize(SHORT_MEMORY, tmp_path, monkeypatch)
+    run = story(pair(max_behind=2000))
+    ocean, air = run.link("ocean", broker="b0", grid=GRID), run.link("air", broker="b2", grid=GRID)
+    put(ocean, *range(0, 8000, 10), cells=CELLS)
+
+    def has_spilled(broker):
+        return broker.memory_bytes < 100 << 20 < broker.disk_bytes
+
+    wait_until(lambda: sum(map(has_spilled, run.status().brokers)) >= 2)
+    read(air, *range(0, 8000, 10), cells=CELLS)

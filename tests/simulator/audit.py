@@ -3,7 +3,7 @@
 from copy import copy
 
 from gridlink.broker.replication.near import NearHolder
-from gridlink.broker.replication.state_transfer import Joiner
+from gridlink.broker.replication.state_transfer import UNCOPIED, Joiner
 from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.config.cuts import most_cuts
@@ -67,7 +67,8 @@ def _held(replica):
 
 
 def check_message(world, end, message):
-    if isinstance(message, EpochFailed) and message.damaged and not (world.rotted or world.beyond):
+    alarm = isinstance(message, EpochFailed) and message.damaged and message.cause != UNCOPIED
+    if alarm and not (world.rotted or world.beyond):
         raise Breach("alarm", f"{end.process} reports damage, but no disk has any")
 
 

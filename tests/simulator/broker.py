@@ -2,12 +2,14 @@
 
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from math import inf
 from unittest.mock import Mock, patch
 
 from gridlink.broker import epoch
 from gridlink.broker.exchange import read_server
 from gridlink.broker.node import Node
 from gridlink.broker.replication import backlog, state_transfer
+from gridlink.broker.state import blob
 from gridlink.broker.storage import digest_log
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.client import direct
@@ -42,6 +44,7 @@ def thresholds(scenario):
     with ExitStack() as stack:
         stack.enter_context(patch.object(ahead, "pays", lambda _: scenario.builds_ahead))
         stack.enter_context(patch.multiple(digest_log, FEWEST_BLOCKS=4, MOST_BLOCKS=8))
+        stack.enter_context(patch.object(blob, "LEAST_BUDGET", 500))
         if scenario.as_if_large:
             stack.enter_context(patch.object(state_transfer, "WINDOW", 200))
             stack.enter_context(patch.multiple(backlog, LARGE=0, WINDOW=200))
@@ -81,8 +84,13 @@ class Broker(Process):
         self.courier = self.courier_thread.courier
         self.inbox = Inbox(Memory())
         run, digests = world.scenario.run, disk.digests if world.scenario.traces else None
-        self.node = Node(self, run, self.card, disk, store, digests=digests, marks=disk.marks)
+        self.node, self.memory_limit = None, inf
+        given = {"digests": digests, "marks": disk.marks, "free_memory": self._free_memory}
+        self.node = Node(self, run, self.card, disk, store, **given)
         world.folder.post(self.card)
+
+    def _free_memory(self):
+        return self.memory_limit - (self.node._context.memory.used if self.node else 0)
 
     def later(self, delay, action):
         self.natively(delay, partial(self.turn, action))

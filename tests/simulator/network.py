@@ -2,6 +2,7 @@
 
 from collections import Counter, deque
 from functools import partial
+from itertools import product
 
 import msgspec
 from xxhash import xxh3_64
@@ -61,7 +62,10 @@ class Network:
         return near
 
     def cut(self, pairs):
-        """Lose what the first machine of each pair sends to the second."""
+        """Lose what the first machine of each pair sends to the second.
+
+        A rank's key may stand for a machine.
+        """
         self._cuts.update(pairs)
         for end in self.ends:
             self._watch(end)
@@ -69,7 +73,7 @@ class Network:
     def mend(self, pairs):
         self._cuts -= Counter(pairs)
         for end in self.ends:
-            if not self.severed(end.machine, end.other.machine):
+            if not self._is_broken(end):
                 end.cut_at = None
         stuck, self._stuck = self._stuck, {}
         for end in stuck:
@@ -79,14 +83,20 @@ class Network:
         return (one, other) in self._cuts or (other, one) in self._cuts
 
     def passes(self, end):
-        way = end.machine, end.other.machine
-        if self._cuts and (way in self._cuts or (end.other.greeting and self.severed(*way))):
+        if self._cuts and (self._drops(end) or (end.other.greeting and self._drops(end.other))):
             self._stuck[end] = None
             return False
         return True
 
+    def _drops(self, end):
+        sides = ((each.machine, each.rank) for each in (end, end.other))
+        return any(way in self._cuts for way in product(*sides))
+
+    def _is_broken(self, end):
+        return self._drops(end) or self._drops(end.other)
+
     def _watch(self, end):
-        if end.watchful and end.cut_at is None and self.severed(end.machine, end.other.machine):
+        if end.watchful and end.cut_at is None and self._is_broken(end):
             end.cut_at = self.clock.now
             self.clock.later(SILENCE + self.random.random(), partial(end.time_out, end.cut_at))
 
@@ -96,7 +106,7 @@ class End:
 
     def __init__(self, network, machine, watchful):
         self._network, self.machine, self.watchful = network, machine, watchful
-        self.other = self.process = self.greeting = self.cut_at = None
+        self.other = self.process = self.rank = self.greeting = self.cut_at = None
         self.arrived = self.drained = lambda: None
         self.inbox = deque()
         self.open = True
@@ -110,7 +120,7 @@ class End:
         return len(self._flight) + len(self.other.inbox)
 
     def own(self, process):
-        self.process = process
+        self.process, self.rank = process, getattr(process, "key", None)
         process.ends[self] = self._network.ends[self] = None
 
     def send(self, message, body=None):

@@ -2,10 +2,12 @@
 
 from contextlib import suppress
 from functools import partial
+from math import inf
 from random import Random
 
 from gridlink import errors
 from gridlink.client import admin
+from gridlink.wire.sockets import SILENCE
 from tests.simulator import faults
 from tests.simulator.broker import Broker
 from tests.simulator.clock import sleep
@@ -35,6 +37,18 @@ def stick_disk(world, name, seconds):
     disk = world.disks[name]
     disk.stuck = True
     faults._lasting(world, f"stuck disk {name}", seconds, partial(setattr, disk, "stuck", False))
+
+
+def shorten_memory(world, name, seconds):
+    broker = world.brokers[name]
+    broker.memory_limit = world.random.choice([0, 5000])
+    undo = partial(setattr, broker, "memory_limit", inf)
+    faults._lasting(world, f"shortage of memory at {name}", seconds, undo)
+
+
+def block_rank(world, key, machine, seconds):
+    """Only this rank, in any of its lives, cannot reach the machine."""
+    faults.partition(world, [key], [machine], seconds)
 
 
 def suspend(world, seconds):
@@ -71,7 +85,7 @@ class SickNemesis(Nemesis):
 
     def _sicken(self, end):
         world, broker, rank = self._world, self._victim(end, Broker), self._victim(end, Rank)
-        kind, run = self._random.randrange(7), world.scenario.run
+        kind, run = self._random.randrange(9), world.scenario.run
         supervised = rank.link and rank.alive and rank.key[0] in run.components
         if kind < 3:
             machines = [broker.machine] if kind else faults._machines(world)
@@ -84,3 +98,8 @@ class SickNemesis(Nemesis):
             suspend(world, run.stalled + 5)
         elif kind == 6 and not world.troubled() and supervised and run.lost + 10 < run.stalled:
             relaunch(world, rank.key, run.lost + 3)
+        elif kind == 7:
+            shorten_memory(world, broker.name, self._seconds(1))
+        elif kind == 8 and rank.machine != broker.machine:
+            block_rank(world, rank.key, broker.machine, self._seconds(3 * SILENCE))
+            sleep(self._random.choice([0, 2 * SILENCE + 2]))

@@ -30,6 +30,7 @@ from gridlink.cluster.changeover import are_all_agreed
 from gridlink.cluster.store.embedded_etcd.seat import Seat
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError
+from gridlink.util.free_memory import free_memory
 from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import sockets, transport
 from gridlink.wire.body import Body
@@ -185,6 +186,7 @@ class Server:
             marks,
             time.process_time,
             kept=self._kept,
+            free_memory=lambda: free_memory() / max(1, len(self._manifest.local)),
         )
 
     @property

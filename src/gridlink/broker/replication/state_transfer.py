@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 
 WINDOW = 64 << 20
 """The most bytes of blobs asked for at a time, if there are several."""
+UNCOPIED = "its source's disk has only part of a backlog"
 
 
 def begin_epoch(
@@ -297,8 +298,11 @@ class Joiner:
             self._received.append(blob)
         elif self._placement.source and not self._placement.last_resort:
             self.seal()
-            source, cause = self._placement.source.life, "its source's copy is damaged"
-            return self._context.end_epoch(m.EpochFailed(fill.shard, fill.epoch, source, cause))
+            source = self._placement.source
+            cause = UNCOPIED if self.partial == source.name else "its source's copy is damaged"
+            return self._context.end_epoch(
+                m.EpochFailed(fill.shard, fill.epoch, source.life, cause)
+            )
         elif blob.place and owns_up(self._context, self._placement):
             return self.seal()
         else:

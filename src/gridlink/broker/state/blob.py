@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from gridlink.wire.body import Body, Buffer
 
+LEAST_BUDGET = 32 << 20
 _NO_ROWS: Mapping[int, Buffer] = {}
 
 
@@ -17,8 +18,12 @@ class MemoryBudget:
     """Counts the bytes of the blobs that are in memory."""
 
     def __init__(self, budget: int) -> None:
-        self.budget = budget
+        self.budget = self._most = budget
         self.used = 0
+
+    def follow(self, free: float) -> None:
+        """Blobs may take as much as they leave free. The models and a spill need the rest."""
+        self.budget = int(min(self._most, max(LEAST_BUDGET, (self.used + free) / 2)))
 
 
 class Blob:
