@@ -163,7 +163,8 @@ class _Share:
         machine, hold = self._machine, self._phases.hold
         self._await(lambda records: records["ended"][:, hold] > 0)
         sleep_until(machine.meet("holding", self._count))
-        idle, self._usage = self._usage.percent_over(self._options.idle_seconds), None
+        usage, self._usage = self._usage, None
+        idle = [*usage.percent_over(self._options.idle_seconds), usage.runs_etcd()]
         machine.meet("idle", self._count, idle)
         if machine.index == 0:
             down = [*self._gridlink, "down", f"--dir={self._options.dir}"]

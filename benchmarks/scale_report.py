@@ -151,11 +151,11 @@ def _work(scenario: Scenario, records: dict[str, Records], steps: range, seconds
 def _idle(percents: dict[int, list[float]]) -> Figures:
     if len(percents) < 3:
         return {}
-    broker, children, launcher, _ = np.array([percents[k] for k in sorted(percents)]).T
+    broker, children, launcher, _, votes = np.array([percents[k] for k in sorted(percents)]).T
     return {
-        "idle_seeds_percent": (broker + children)[:3],
-        "idle_etcd_percent": children[:3],
-        "idle_broker_percent_p50_most": _p50_most((broker + children)[3:]),
+        "idle_voters_percent": (broker + children)[votes > 0],
+        "idle_etcd_percent": children[votes > 0],
+        "idle_broker_percent_p50_most": _p50_most((broker + children)[votes == 0]),
         "idle_launcher_percent_p50_most": _p50_most(launcher),
     }
 
@@ -165,9 +165,9 @@ def _loss(notes: Notes, gathered: Path, models: Records, victim: int) -> Figures
     lost = notes["alive"][victim]
     again = models["launched"] > lost
     moves = [
-        when + notes["behind"][seed] - lost
-        for seed in range(3)
-        for when in _logged(gathered, seed, f"shard m{victim} moves")
+        when + behind - lost
+        for machine, behind in notes["behind"].items()
+        for when in _logged(gathered, machine, f"shard m{victim} moves")
     ]
     moved = min(when for when in moves if when > 0)
     begun = models["ended"] - models["exchange"] - lost
@@ -190,7 +190,9 @@ def _logged(gathered: Path, machine: int, words: str) -> list[float]:
 
 
 def _count(gathered: Path, words: str) -> int:
-    return sum(len(_logged(gathered, seed, words)) for seed in range(3))
+    """Any machine may come to vote, and so to be the coordinator."""
+    machines = (int(folder.name[1:]) for folder in gathered.glob("m[0-9]*"))
+    return sum(len(_logged(gathered, machine, words)) for machine in machines)
 
 
 def _p50_most(values: Any) -> Any:

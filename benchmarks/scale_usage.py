@@ -11,7 +11,7 @@ from gridlink.apps.demo.synthetic import Floats
 from gridlink.apps.demo.usage import cpu_seconds
 
 COLUMNS = "time", "broker", "children", "launcher", "machine", "mib", "files"
-"""After the time, four of processor seconds. A seed's children include its etcd."""
+"""After the time, four of processor seconds. A voter's children include its etcd."""
 FILE = "usage.txt"
 _SAMPLE_SECONDS = 1.0
 
@@ -19,7 +19,7 @@ _SAMPLE_SECONDS = 1.0
 class Usage:
     def __init__(self, broker: int, launcher: int, results: Path) -> None:
         self._broker, self._launcher, self._file = psutil.Process(broker), launcher, results / FILE
-        self._children = [child.pid for child in self._broker.children(recursive=True)]
+        self._children = self._broker.children(recursive=True)
         self._next_sample = 0.0
 
     def sample(self) -> None:
@@ -32,14 +32,22 @@ class Usage:
 
     def percent_over(self, seconds: float) -> list[float]:
         """The share of a core that the broker, its children, its launcher and the machine use."""
+        self._children = self._broker.children(recursive=True)  # The voters may have moved.
         before = self._seconds()
         time.sleep(seconds)
         elapsed, *used = self._seconds() - before
         return [float(100 * each / elapsed) for each in used]
 
+    def runs_etcd(self) -> bool:
+        for child in self._children:
+            with suppress(psutil.NoSuchProcess):
+                if child.name() == "etcd":
+                    return True
+        return False
+
     def _seconds(self) -> Floats:
         whole = psutil.cpu_times()
         busy = whole.user + whole.nice + whole.system + whole.irq + whole.softirq
-        children = np.nansum([cpu_seconds(pid) for pid in self._children])
+        children = np.nansum([cpu_seconds(child.pid) for child in self._children])
         broker, launcher = cpu_seconds(self._broker.pid), cpu_seconds(self._launcher)
         return np.array([time.time(), broker, children, launcher, busy])
