@@ -47,8 +47,8 @@ def test_a_job_outlives_all_its_brokers_though_one_component_had_finished(start_
     job = run.start(gridlink_command("run", run.file, "--dir", run.dir, "--simulate-machines"))
 
     def only_the_ocean_is_left():
-        land, ocean = map(admin.browse(run.folder, PATIENCE).components.get, ("land", "ocean"))
-        return bool(ocean.checkpoint and land.supervision.exited)
+        view = admin.browse(run.folder, PATIENCE, ("run", "component/", "ended/"))
+        return bool(view.components["ocean"].checkpoint and view.has_exited("land", 0, 1))
 
     wait_until(lambda: outcome(only_the_ocean_is_left) is True)
     for blow, broker in product((signal.SIGSTOP, signal.SIGKILL), run.status().brokers):

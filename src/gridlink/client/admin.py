@@ -13,7 +13,7 @@ import numpy as np
 
 from gridlink.client.net.caller import calling
 from gridlink.client.net.discovery import RunLocator
-from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.metadata import COMMON, PUBLIC, ClusterMetadata
 from gridlink.cluster.rewinding import Gap, choose_cut, cuts_with, refuse_lost
 from gridlink.config.cuts import most_cuts
 from gridlink.config.times.periods import Interval
@@ -270,7 +270,7 @@ def rewind(
 
 def models_past_cut(folder: RunFolder, shard: str | None, timeout: float) -> set[str]:
     """Those that could join only after a rewind, by the word of one shard or of all."""
-    view, found = browse(folder, timeout), set[str]()
+    view, found = browse(folder, timeout, (*COMMON, "placement/")), set[str]()
     for name, placement in list(view.placements.items()):
         if placement.lost:
             return set(view.spec.components)
@@ -358,9 +358,10 @@ def covers(folder: RunFolder, timeout: float = 10) -> dict[tuple[str, str], Bool
     }
 
 
-def browse(folder: RunFolder, timeout: float) -> ClusterMetadata:
+def browse(folder: RunFolder, timeout: float, keys: tuple[str, ...] = PUBLIC) -> ClusterMetadata:
+    """The records whose keys begin so. A call that every machine makes should ask for few."""
     view = ClusterMetadata(folder.manifest().run)
-    view.apply(_ask(folder, m.GetMetadata(1), timeout).records)
+    view.apply(_ask(folder, m.GetMetadata(1, keys), timeout).records)
     return view
 
 
@@ -398,7 +399,7 @@ def _ask_shard(
     with calling(folder) as caller:
         for attempt in caller.attempts(timeout, _SECOND_OPINION, pause=_SECOND_OPINION):
             if attempt > 1:
-                placements |= browse(folder, timeout).placements
+                placements |= browse(folder, timeout, ("placement/",)).placements
             placement = placements[request.shard]
             if placement.lost and not isinstance(request, m.Inspect):
                 return None

@@ -3,7 +3,8 @@
 All brokers get the records of the run and of its components. A broker gets a shard's placement if
 it holds that shard, is the near holder of a neighbour, or has asked. It gets its neighbours'
 footprints in the same message that shows their coupling sealed. One that would follow much of the
-run anyway gets everything, packed once for all such.
+run anyway gets everything, packed once for all such. What has an entry for each rank goes only to
+the holders of that rank's shard.
 
 News that no model waits for is collected for a while. A broker only ever gets a key's latest
 version, and with it all that has been committed of the run and its components.
@@ -17,13 +18,13 @@ from msgspec.structs import replace
 
 from gridlink.cluster import membership
 from gridlink.cluster.membership import Broker, Membership
-from gridlink.cluster.metadata import ClusterMetadata, pack, public
+from gridlink.cluster.metadata import PUBLIC, ClusterMetadata, pack, public
 from gridlink.cluster.neighbours import Neighbours
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Timer
-from gridlink.wire.records import CHECKPOINT, ComponentRecord, Placement
+from gridlink.wire.records import CHECKPOINT, ENDED, ComponentRecord, Placement
 
 REST_A_BROKER = 0.001
 """Seconds for which news that no model waits for is collected, in a large run."""
@@ -83,7 +84,7 @@ class Broadcaster:
         subscriber.broker, subscriber.everything = broker, False
         subscriber.served.clear()
         keys = [f"placement/{shard}" for shard in subscriber.shards]
-        keys += [key for shard in subscriber.held for key in self._footprint_keys(shard)]
+        keys += [key for shard in subscriber.held for key in self._holders_keys(shard)]
         subscriber.due = dict.fromkeys(keys)
         if self._common is None:
             committed = self._records.committed
@@ -100,7 +101,7 @@ class Broadcaster:
                 self._tell(subscriber)
 
     def publish(self, batch: dict[str, bytes]) -> None:
-        if not (batch := public(batch)):
+        if not (batch := public(batch, (*PUBLIC, ENDED))):
             return
         view, rest = self._view, self._rest()
         before, history = dict(view.components), view.run.history
@@ -124,6 +125,9 @@ class Broadcaster:
                 self._pending[key] = value
                 home = view.placements.get(name.partition("/")[2])
                 holders = self._note_holders(home) if home else []
+            elif kind == "ended":
+                shard = name.partition("/")[2]
+                holders = [each for each in self._followers.get(shard, ()) if shard in each.held]
             elif kind == "component" and _is_only_a_checkpoint(before.get(name), view, name):
                 brief = replace(view.components[name], shards={})
                 self._for_all[f"{CHECKPOINT}{name}"] = msgspec.msgpack.encode(brief)
@@ -160,15 +164,17 @@ class Broadcaster:
         for subscriber in subscribers:
             if shard not in subscriber.held:
                 subscriber.held[shard] = None
-                subscriber.due |= dict.fromkeys(self._footprint_keys(shard))
+                subscriber.due |= dict.fromkeys(self._holders_keys(shard))
                 self._follow(subscriber, [shard])
         if placement.near:
             self._subscriber(placement.near.name).near[shard] = None
         return subscribers
 
-    def _footprint_keys(self, shard: str) -> list[str]:
+    def _holders_keys(self, shard: str) -> list[str]:
         footprints = self._view.footprints
-        return [f"footprint/{name}/{shard}" for name in footprints if shard in footprints[name]]
+        keys = [f"footprint/{name}/{shard}" for name in footprints if shard in footprints[name]]
+        ended = (f"{ENDED}{name}/{shard}" for name in self._view.spec.components)
+        return keys + [key for key in ended if key in self._view.ended]
 
     def _follow(self, subscriber: _Subscriber, shards: Iterable[str]) -> None:
         for shard in shards:
@@ -215,7 +221,8 @@ class Broadcaster:
             return
         served = [] if subscriber.everything else self._serve_neighbours(subscriber, broker)
         if served is None:
-            subscriber.everything, subscriber.due = True, {}
+            subscriber.everything = True
+            subscriber.due = {key: None for key in subscriber.due if key.startswith(ENDED)}
             shared = self._everything = self._everything or pack(public(committed))
         own = {key: committed[key] for key in subscriber.due if key in committed}
         subscriber.due, shards = {}, len(self._view.placements)

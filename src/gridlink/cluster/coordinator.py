@@ -424,7 +424,8 @@ class Coordinator:
                 return self._deferred.append((broker, request))
             reply = refusal(request, why_not) if why_not else m.Okay(request.ticket)
         else:
-            reply = m.GetMetadataReply(request.ticket, public(self._records.committed))
+            keys = request.keys if isinstance(request, m.GetMetadata) else ()
+            reply = m.GetMetadataReply(request.ticket, public(self._records.committed, keys))
         self._records.after(partial(broker.peer.send, reply))
 
     def _is_early(self, request: m.Request) -> bool:

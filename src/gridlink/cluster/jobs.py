@@ -30,15 +30,14 @@ def settle(view: ClusterMetadata, request: m.BeginJob) -> Job:
 
 
 def why_futile(view: ClusterMetadata, exited: Collection[str]) -> Failure | None:
-    """If one of these components has ended the job short of its first cut."""
+    """If one of these components, all of whose ranks have exited, is short of the first cut."""
     if not ((job := view.run.job) and job.end):
         return None
-    for name in sorted(view.spec.components.keys() & exited):
+    for name in sorted(exited):
         spec, record = view.specs[name], view.components[name]
-        said, cut = record.supervised(view.run), next_due(cut_period(view.spec), job.begin)
-        done = said and sum(life > said.replaced.get(r, 0) for r, life in said.exited.items())
+        cut = next_due(cut_period(view.spec), job.begin)
         counts = spec.checkpoint_every and (spec.outputs or not record.detached)
-        if counts and done == spec.ranks and record.checkpoint < cut:
+        if counts and record.checkpoint < cut:
             return Failure(
                 "UsageError",
                 f"The job has made no progress: {name} has exited without its checkpoint at "

@@ -12,11 +12,22 @@ from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, may_need
 from gridlink.wire.body import Body
-from gridlink.wire.records import ERASED, FORGOTTEN, REWINDS, ComponentRecord, Placement, RunRecord
+from gridlink.wire.records import (
+    ENDED,
+    ERASED,
+    FORGOTTEN,
+    REWINDS,
+    ComponentRecord,
+    EndedLives,
+    Placement,
+    RunRecord,
+)
 from gridlink.wire.report import Failure
 
-_PUBLIC = ("run", "placement/", "component/", "footprint/")
+COMMON = ("run", "component/")
 """The keys that every broker follows."""
+PUBLIC = (*COMMON, "placement/", "footprint/")
+"""Those that any broker may follow."""
 
 
 class ClusterMetadata:
@@ -35,6 +46,11 @@ class ClusterMetadata:
         """Without those of detached consumers."""
         self.footprints: dict[str, dict[str, Footprint]] = {}
         """By component, then shard."""
+        self.ended: dict[str, EndedLives] = {}
+        """By key."""
+        self._replaced: dict[str, dict[int, int]] = {}
+        self._exited: dict[tuple[str, int], dict[int, int]] = {}
+        """By component and generation."""
         self._applied: dict[str, bytes] = {}
 
     def apply(self, records: Mapping[str, bytes]) -> None:
@@ -62,6 +78,15 @@ class ClusterMetadata:
         record = self.components[component]
         return Failure(record.fault_kind, record.fault, component) if record.fault else None
 
+    def was_replaced(self, component: str, rank: int, life: int) -> bool:
+        return life <= self._replaced.get(component, {}).get(rank, 0)
+
+    def has_exited(self, component: str, rank: int, life: int) -> bool:
+        """A later generation may be the next job's, whose supervisor has yet to speak."""
+        exits = self._exited.get((component, self.run.generation), {})
+        said = self.components[component].supervised(self.run)
+        return bool(said and said.generation == self.run.generation and life <= exits.get(rank, 0))
+
     def set(self, key: str, record: Any) -> None:
         kind, _, name = key.partition("/")
         if kind == "run":
@@ -77,6 +102,10 @@ class ClusterMetadata:
         elif kind == "footprint":
             component, _, shard = name.partition("/")
             self.footprints.setdefault(component, {})[shard] = record
+        elif kind == "ended":
+            component, self.ended[key] = name.partition("/")[0], record
+            self._replaced.setdefault(component, {}).update(record.replaced)
+            self._exited.setdefault((component, record.exited_in), {}).update(record.exited)
         elif kind == "component" and record == FORGOTTEN:
             self._forget(name)
         elif kind == "component":
@@ -178,8 +207,10 @@ class ClusterMetadata:
         ]
 
 
-def public(records: Mapping[str, bytes]) -> dict[str, bytes]:
-    return {key: value for key, value in records.items() if key.startswith(_PUBLIC)}
+def public(records: Mapping[str, bytes], keys: tuple[str, ...] = PUBLIC) -> dict[str, bytes]:
+    """Those whose keys begin so, unless they are the coordinator's own."""
+    keys = tuple(key for key in keys if key.startswith((*PUBLIC, ENDED)))
+    return {key: value for key, value in records.items() if key.startswith(keys)}
 
 
 def pack(records: Mapping[str, bytes]) -> Body:
@@ -190,4 +221,9 @@ def unpack(body: Body) -> dict[str, bytes]:
     return msgspec.msgpack.decode(zlib.decompress(body.data.data), type=dict[str, bytes])
 
 
-_KINDS: dict[str, type] = {"run": RunRecord, "placement": Placement, "component": ComponentRecord}
+_KINDS: dict[str, type] = {
+    "run": RunRecord,
+    "placement": Placement,
+    "component": ComponentRecord,
+    "ended": EndedLives,
+}

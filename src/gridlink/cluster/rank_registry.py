@@ -7,9 +7,10 @@ are then released.
 
 import logging
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping
 from math import inf
+from operator import gt
 from typing import Any
 
 from msgspec import Struct, msgpack
@@ -32,12 +33,14 @@ from gridlink.plan.vectors_and_totals import todays_revision
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import (
+    ENDED,
     ERASED,
     FENCED,
     FORGOTTEN,
     RESTARTING,
     ComponentRecord,
     Detaching,
+    EndedLives,
     Job,
     Placement,
     Supervision,
@@ -69,6 +72,8 @@ class Ranks(Struct):
     """By coupling of a guest, once all its producers keep steps for it: its earliest read."""
     closed: set[int] = set()
     """The ranks of a guest that have closed. It is detached with the last."""
+    exited: list[int] = []
+    """The last life of each rank that has ended well, in the generation of its `Supervision`."""
 
 
 class RankRegistry:
@@ -94,6 +99,12 @@ class RankRegistry:
         """What each shard may keep, with those producers and couplings."""
         self.joined_at = -inf
         """The last tick at which a rank of the run file began a life, or a shard had all of its."""
+        self._unsettled: dict[str, int] = {}
+        """How many of a component's ranks have no shard."""
+        for name, spec in view.spec.components.items():
+            # The last coordinator may have ended between the swaps of one batch.
+            if view.components[name].supervised(view.run):
+                self._tell_holders(name, range(spec.ranks))
 
     def ranks(self, component: str) -> Ranks:
         history = self._view.run.history
@@ -320,7 +331,8 @@ class RankRegistry:
         record = self._view.components[component]
         said = record.supervised(run) if spec.restarts_at_cut and spec.command else None
         return not (spec.restarts_at_cut and spec.outputs) and all(
-            asked[rank].closed and (not said or said.has_exited(rank, asked[rank].life, run))
+            asked[rank].closed
+            and (not said or self._view.has_exited(component, rank, asked[rank].life))
             if rank in asked
             else rank in record.detached_ranks
             for rank in range(spec.ranks)
@@ -388,12 +400,13 @@ class RankRegistry:
             ]
         for component in sorted({*word.ranks, *job} & self._view.spec.components.keys()):
             ranks = self.ranks(component)
-            named = set(word.ranks.get(component, ())).intersection(range(len(ranks.lives)))
+            named = [rank for rank in word.ranks.get(component, ()) if 0 <= rank < len(ranks.lives)]
             if named and word.number:
                 if word.number <= ranks.heard.get(word.supervisor, 0):
                     continue
                 ranks.heard[word.supervisor] = word.number
-                ranks.heard = dict([*ranks.heard.items()][-_SUPERVISORS:])
+                if len(ranks.heard) > _SUPERVISORS:
+                    del ranks.heard[next(iter(ranks.heard))]
             for rank in named:
                 self._recalled.pop((component, rank), None)
             if isinstance(word, m.Relaunch):
@@ -402,16 +415,26 @@ class RankRegistry:
                 self._note_lives(component, exited=named)
                 self._settle_detaches(component, {})
             self._records.write(f"ranks/{component}", ranks)
-        failure = jobs.why_futile(self._view, word.ranks if isinstance(word, m.Exited) else ())
+        exiting = word.ranks if isinstance(word, m.Exited) else ()
+        failure = jobs.why_futile(self._view, [*filter(self._have_all_exited, exiting)])
         return m.Failed(word.ticket, failure) if failure else m.Okay(word.ticket)
+
+    def _have_all_exited(self, component: str) -> bool:
+        view = self._view
+        if not (
+            component in view.spec.components and view.components[component].supervised(view.run)
+        ):
+            return False
+        ranks = self.ranks(component)
+        return bool(ranks.exited) and all(map(gt, ranks.exited, ranks.replaced))
 
     def why_unfinished(self, exiting: Collection[str] = ()) -> Failure | None:
         """A rank that had closed when all the brokers died makes no call that could say so."""
         run = self._view.run
         for name, record in self._view.components.items() if run.fenced_by == "crash" else ():
             said = record.supervision
-            ended = said and self._view.specs[name].command and (said.exited or name in exiting)
-            if said and ended and not record.supervised(run):
+            fenced = self._view.specs[name].command and not record.supervised(run)
+            if said and fenced and (name in exiting or any(self.ranks(name).exited)):
                 return run.refusal(said.generation)
         return None
 
@@ -423,19 +446,40 @@ class RankRegistry:
         job: bool = False,
     ) -> None:
         run, record, ranks = self._view.run, self._view.components[component], self.ranks(component)
-        before = ranks.replaced or [0] * len(ranks.lives)
-        ranks.replaced = [n if r in replaced else before[r] for r, n in enumerate(ranks.lives)]
-        old = record.supervised(run) or Supervision(generation=run.generation)
-        lives = {rank: life for rank, life in enumerate(ranks.lives) if life}
-        new = Supervision(
-            generation=run.generation,
-            job=run.generation if job else old.job,
-            replaced=old.replaced | {r: life for r, life in lives.items() if r in replaced},
-            exited=(old.exited if old.generation == run.generation else {})
-            | {r: life for r, life in lives.items() if r in exited},
-        )
+        old = record.supervised(run) or Supervision(generation=0)
+        if old.generation != run.generation:
+            ranks.exited = []
+        ranks.replaced = ranks.replaced or [0] * len(ranks.lives)
+        ranks.exited = ranks.exited or [0] * len(ranks.lives)
+        for rank in replaced:
+            ranks.replaced[rank] = ranks.lives[rank]
+        for rank in exited:
+            ranks.exited[rank] = ranks.lives[rank]
+        new = Supervision(generation=run.generation, job=run.generation if job else old.job)
         if new != record.supervision:
             self._change(component, supervision=new)
+        if not record.guest:
+            self._tell_holders(component, [*replaced, *exited])
+
+    def _tell_holders(self, component: str, named: Collection[int]) -> None:
+        """Copy what is known of these ranks' ends to the records of their shards."""
+        ranks, said = self.ranks(component), self._view.components[component].supervision
+        assert said
+        by_shard: dict[str, list[int]] = defaultdict(list)
+        for rank in named:
+            by_shard[ranks.shards[rank]].append(rank)
+        by_shard.pop("", None)
+        for shard, members in by_shard.items():
+            old = self._view.ended.get(key := f"{ENDED}{component}/{shard}", EndedLives())
+            earlier = old.exited if old.exited_in == said.generation else {}
+            exited = earlier | _lives_of(members, ranks.exited)
+            new = EndedLives(
+                replaced=old.replaced | _lives_of(members, ranks.replaced),
+                exited=exited,
+                exited_in=said.generation if exited else 0,
+            )
+            if new != old:
+                self._publish(key, new)
 
     def declare(self, request: m.DeclareRole | m.DeclareEastward) -> m.Reply:
         if request.component not in self._view.spec.components:
@@ -618,20 +662,23 @@ class RankRegistry:
         brokers.cramped = cramped
 
     def _settle(self, component: str, ranks: Ranks, rank: int, shard: str) -> None:
+        self._unsettled[component] = (self._unsettled.get(component) or ranks.shards.count("")) - 1
         ranks.shards[rank] = shard
         if shard not in self._view.placements:
             fresh = Placement(shard=shard, generation=self._view.run.generation)
             self._publish(f"placement/{shard}", fresh)
             self._brokers.changed = True
-        if all(ranks.shards):
-            counts = dict.fromkeys(ranks.shards, 0)
-            for name in ranks.shards:
-                counts[name] += 1
-            self._change(component, shards=counts)
+        if not self._unsettled[component]:
+            del self._unsettled[component]
+            self._change(component, shards=dict(Counter(ranks.shards)))
 
     def _change(self, component: str, **changes: Any) -> None:
         if (record := self._view.components[component]) is not FORGOTTEN:
             self._publish(f"component/{component}", replace(record, **changes))
+
+
+def _lives_of(ranks: list[int], lives: list[int]) -> dict[int, int]:
+    return {rank: lives[rank] for rank in ranks if lives[rank]} if lives else {}
 
 
 def refusal(request: m.Request, text: str) -> m.Failed:

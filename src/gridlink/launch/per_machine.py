@@ -13,6 +13,7 @@ from math import inf
 from msgspec.structs import replace
 
 from gridlink.client import admin
+from gridlink.cluster.metadata import COMMON
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, PeerLost, RunStopped, Timeout
@@ -27,7 +28,7 @@ from gridlink.launch.supervision.end_watch import EndWatch
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import BrokerInfo, RunFolder
 from gridlink.wire.messages import Absence
-from gridlink.wire.records import REWINDS
+from gridlink.wire.records import ENDED, REWINDS
 from gridlink.wire.status import Status
 
 log = logging.getLogger(__name__)
@@ -238,17 +239,17 @@ class PerMachineLauncher(Launcher):
     def rewind(self, needed: bool) -> int:
         if needed:
             admin.rewind(self.folder, None, self._restarts.get(REWINDS))
-        view = admin.browse(self.folder, self.run.lost)
+        view = admin.browse(self.folder, self.run.lost, COMMON)
         self._restarts = view.restarts()
         return view.run.rewinds[-1]
 
     def roll_back(self, generation: int, timeout: float) -> None:
         super().roll_back(generation, timeout)
-        self._restarts = admin.browse(self.folder, timeout).restarts()
+        self._restarts = admin.browse(self.folder, timeout, COMMON).restarts()
 
     def models_past_cut(self, timeout: float) -> set[str]:
         """The history is noted first, so that machines which start together rewind once."""
-        self._restarts.setdefault(REWINDS, admin.browse(self.folder, timeout).run.history)
+        self._restarts.setdefault(REWINDS, admin.browse(self.folder, timeout, COMMON).run.history)
         return admin.models_past_cut(self.folder, self._config.name, timeout)
 
     def was_rewound(self) -> bool:
@@ -430,13 +431,12 @@ class PerMachineLauncher(Launcher):
         """A machine that `drain --lost` has written off, if some rank's exit was never reported."""
         if not (down := [broker.machine for broker in status.brokers if broker.state == "down"]):
             return ""
-        view = admin.browse(self.folder, self.run.lost)
+        view = admin.browse(self.folder, self.run.lost, (*COMMON, ENDED))
         for rank in status.ranks:
             record, spec = view.components[rank.component], self.run.components.get(rank.component)
-            if spec and spec.command and not record.detached:
-                said = record.supervised(view.run)
-                if not (said and said.has_exited(rank.rank, rank.life, view.run)):
-                    return next((m for m in down if m == rank.host), down[0])
+            has_exited = view.has_exited(rank.component, rank.rank, rank.life)
+            if spec and spec.command and not (record.detached or has_exited):
+                return next((m for m in down if m == rank.host), down[0])
         return ""
 
 

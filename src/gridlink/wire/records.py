@@ -28,6 +28,9 @@ REWINDS = "(rewinds)"
 CHECKPOINT = "checkpoint/"
 """Begins the key under which a component's record travels without its list of shards."""
 
+ENDED = "ended/"
+"""Begins the key of `EndedLives`. The component and the shard follow."""
+
 Stamp = tuple[int, int]
 """How new a shard's state is: its epoch, and the count of writes in it."""
 NEVER: Stamp = (1 << 62, 0)
@@ -229,20 +232,23 @@ class RunRecord(Struct, frozen=True, kw_only=True):
 
 
 class Supervision(Struct, frozen=True, kw_only=True):
-    """What the supervisors have said of a component's ranks."""
+    """What the supervisors have said of a component as a whole."""
 
     generation: int
     """In which one last spoke."""
     job: int = 0
     """The generation in which they last began a job, which starts every rank again."""
+
+
+class EndedLives(Struct, frozen=True, kw_only=True):
+    """What they have said of its ranks in one shard. Only that shard's holders are told."""
+
     replaced: dict[int, int] = {}
     """By rank, the last life in whose place another is started."""
     exited: dict[int, int] = {}
     """By rank, the last life whose process has ended well."""
-
-    def has_exited(self, rank: int, life: int, run: RunRecord) -> bool:
-        """A later generation may be the next job's, whose supervisor has yet to speak."""
-        return self.generation == run.generation and life <= self.exited.get(rank, 0)
+    exited_in: int = 0
+    """The generation of those exits."""
 
 
 class Detaching(Struct, frozen=True, array_like=True):

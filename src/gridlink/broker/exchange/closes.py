@@ -34,13 +34,13 @@ def is_void(view: ClusterMetadata, component: str, rank: int, member: RankState)
         return False
     if not (supervision := _supervision(view, component)):
         return member.generation < _last_supervised_job(view)
-    return member.life <= supervision.replaced.get(rank, 0) or member.generation < supervision.job
+    return view.was_replaced(component, rank, member.life) or member.generation < supervision.job
 
 
 def _is_meant(view: ClusterMetadata, component: str, rank: int, member: RankState) -> bool:
     """Whether no supervisor may yet void this close. After a cold start, one may begin a job."""
-    if supervision := _supervision(view, component):
-        return supervision.has_exited(rank, member.life, view.run)
+    if _supervision(view, component):
+        return view.has_exited(component, rank, member.life)
     is_old = member.generation < view.run.generation and component in view.spec.components
     return not (is_old and _last_supervised_job(view))
 

@@ -46,7 +46,7 @@ class RecordsFile:
         if view.run.identity.run:
             ranks = [each for each in self._ranks(states) if each[0] in view.spec.components]
             parts = dict(view.components), dict(view.placements), view.encoded("footprint/")
-            self._kept = m.KeptRecords(revision, view.run, *parts, ranks)
+            self._kept = m.KeptRecords(revision, view.run, *parts, ranks, dict(view.ended))
             self._begin()
 
     def read(self, states: States) -> m.KeptRecords:

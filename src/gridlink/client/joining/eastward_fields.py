@@ -7,6 +7,7 @@ say which do not, so it notes them in its component's record.
 from msgspec.structs import replace
 
 from gridlink.client import admin
+from gridlink.cluster.metadata import COMMON
 from gridlink.config.meaning import put_vectors, vectors_in_expressions
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
@@ -18,7 +19,7 @@ def refuse_eastward_vectors(
 ) -> None:
     if not any(read.vectors or read.gained_vectors for read in guest.inputs.values()):
         return
-    records = admin.browse(folder, timeout).components
+    records = admin.browse(folder, timeout, COMMON).components
     producers = {each: replace(spec, inputs={}) for each, spec in run.components.items()}
     run = replace(run, components=producers | {name: guest})
     for read in guest.inputs.values():

@@ -120,8 +120,7 @@ class RootCauseClassifier:
         if producer not in self._unread:
             readers = {c.consumer for c in view.couplings.values() if c.producer == producer}
             self._unread[producer] = own_program(view.specs[producer]) == "stand-in" and all(
-                (said := view.components[name].supervised(view.run))
-                and said.has_exited(rank, life, view.run)
+                view.has_exited(name, rank, life)
                 for name in readers
                 for rank, life in enumerate(self._registry.ranks(name).lives)
             )

@@ -14,7 +14,7 @@ from gridlink.cluster.rank_registry import Ranks
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo
-from gridlink.wire.records import NEVER, ComponentRecord, DiskState, Holder, Placement
+from gridlink.wire.records import NEVER, ComponentRecord, DiskState, EndedLives, Holder, Placement
 
 
 class Rebuilding:
@@ -22,6 +22,8 @@ class Rebuilding:
         self._spec, self._all = spec, m.KeptRecords()
         self._lives: dict[tuple[str, int], tuple[int, str]] = {}
         """By component and rank, its last life and its shard."""
+        self._ended: dict[str, list[EndedLives]] = {}
+        """By component."""
         self._stops: set[int] = set()
         """The generations in which a shard was written by a `down`."""
 
@@ -35,6 +37,8 @@ class Rebuilding:
         heard = (disk.witnessed for disk in disks if disk.witnessed)
         self._stops |= {each.generation for each in heard if each.stopping}
         known.footprints |= kept.footprints
+        for key, ended in kept.ended.items():
+            self._ended.setdefault(key.split("/")[1], []).append(ended)
         for component, rank, life, shard in kept.ranks:
             last = self._lives.get((component, rank), (0, ""))
             self._lives[component, rank] = max(last, (life, shard))
@@ -80,11 +84,19 @@ class Rebuilding:
     def _ranks(self, name: str, record: ComponentRecord) -> Ranks:
         count = (record.guest or self._spec.components[name]).ranks
         found = [self._lives.get((name, rank), (0, "")) for rank in range(count)]
-        named = [{rank: each.life for rank, each in record.detaching.items()}]
-        if said := record.supervision:
-            named += [said.replaced, said.exited]
-        lives = [max(n, *(each.get(r, 0) for each in named)) for r, (n, _) in enumerate(found)]
-        return Ranks([shard for _, shard in found], lives, history=self._all.run.history)
+        said, ended = record.supervision, self._ended.get(name, [])
+        replaced = _last(count, [each.replaced for each in ended])
+        exited = _last(count, [e.exited for e in ended if said and e.exited_in == said.generation])
+        asked = _last(count, [{rank: each.life for rank, each in record.detaching.items()}])
+        lives = [max(n, replaced[r], exited[r], asked[r]) for r, (n, _) in enumerate(found)]
+        shards, history = [shard for _, shard in found], self._all.run.history
+        return Ranks(shards, lives, replaced=replaced, history=history, exited=exited)
+
+
+def _last(count: int, copies: list[dict[int, int]]) -> list[int]:
+    """For each rank, the last life that any of these names."""
+    lives = dict(sorted(pair for each in copies for pair in each.items()))
+    return [lives.get(rank, 0) for rank in range(count)]
 
 
 def _has_checkpoint(record: ComponentRecord) -> bool:

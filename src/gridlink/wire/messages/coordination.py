@@ -7,6 +7,7 @@ from gridlink.wire.messages.base import ANY, Message
 from gridlink.wire.records import (
     ComponentRecord,
     DiskState,
+    EndedLives,
     Mark,
     Placement,
     RunRecord,
@@ -116,6 +117,8 @@ class KeptRecords(Message):
     """By key."""
     ranks: list[tuple[str, int, int, str]] = []
     """The component, rank, last life and shard of each rank that it has held."""
+    ended: dict[str, EndedLives] = {}
+    """By key."""
 
 
 class Follow(Message):

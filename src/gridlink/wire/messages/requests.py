@@ -244,7 +244,8 @@ class GetStatusReply(Reply):
 
 
 class GetMetadata(Request):
-    pass
+    keys: tuple[str, ...] = ()
+    """How those that are wanted begin."""
 
 
 class GetMetadataReply(Reply):
