@@ -73,3 +73,14 @@ With 977 ranks on 32 cores, a write held 1.7 digests. So the writer was made to 
 | 30 ms | 88.6, 84.0, 83.7 | 934, 905, 901 |
 
 `small` took 4.6, 4.2 and 4.3 without it, and 4.2, 4.2 and 4.1 with it. It saves 3% of all processor time and no wall time, which does not pay for a timer.
+
+## Not waking for near's answer: not kept
+
+A rank could leave near's answer unread until far's has come. With 240 ranks on a very busy host, the producers' processor time for a step was 158, 159 and 157 ms without that,
+and 170, 159 and 155 with it. They switched as often.
+
+## Where the rest goes
+
+Shares of all processor time in a quarter job on a busy host, by `perf`: ranks 57%, half of it in the interpreter; brokers' main threads 22%; folds and the courier 8%;
+far's line threads 6%; and digest writers 6%. Taking in the lines' calls is a fifth of the main threads' share. So lines and digests that cost nothing would save a sixth.
+A usual put is 44 Python calls and 1,950 bytecodes in its rank, of which the offer and its answer are 12 and 410.
