@@ -95,9 +95,13 @@ def test_the_next_job_may_have_other_rank_counts(start_run, submit):
         scontrol update jobid=1 timelimit=3:00
         until [ -e run/stopped ]; do sleep 0.1; done
         rm hold-ocean-6
+        while squeue --noheader | grep -q .; do sleep 0.2; done
+        gridlink rewind --dir run
+        sbatch chain.sbatch run.toml run
     """
     submit(run, steer=steer).result()
-    assert "All components finished" in (run.path / "slurm-2.out").read_text()
+    assert "rewind, or finish the job" in (run.path / "slurm-2.out").read_text()
+    assert "All components finished" in (run.path / "slurm-3.out").read_text()
     assert reads(run, "atmosphere", 4) == list(range(4, 12))
     assert not run.folder.inheritance_dir.exists()
 
