@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 
 from gridlink import Grid, PeerLost
+from gridlink.apps.embedding.build import Library
+from gridlink.errors import ConfigError
 from tests.bindings.compiling import build
 from tests.bindings.netcdf_files import dataset
 
@@ -64,6 +66,21 @@ def test_a_models_own_python_finds_its_modules_after_gridlink_has_started(
     folder = {"PYTHONPATH": packages, "PYTHONHOME": home, "PATH": home / "bin"}[variable]
     done = subprocess.run(program, env=os.environ | {variable: folder}, capture_output=True)
     assert done.stdout == b"1.5\n", done.stderr
+
+
+@pytest.mark.parametrize("start", ["plain", "ex", "config", "unless running"])
+def test_a_model_may_start_python_after_gridlink_has(tmp_path, start):
+    include, lib, version = sysconfig.get_config_vars("INCLUDEPY", "LIBDIR", "LDVERSION")
+    program = build("late_python.c", tmp_path, f"-I{include}", f"-L{lib}", f"-lpython{version}")
+    done = subprocess.run([program, start], capture_output=True, text=True)
+    assert done.stdout.startswith("2.5\nThe model has ended Python"), done.stderr
+
+
+def test_a_python_with_no_library_is_refused(tmp_path, monkeypatch):
+    for name in ("LIBDIR", "LIBPL"):
+        monkeypatch.setitem(sysconfig.get_config_vars(), name, str(tmp_path))
+    with pytest.raises(ConfigError, match="Install Python's library"):
+        Library()
 
 
 def test_gridlinks_later_imports_ignore_the_models_path(start_run, tmp_path):

@@ -110,7 +110,7 @@ static PyTypeObject QueueType = {
 
 typedef struct Line Line;
 static void say(Line *line, const char *bytes, size_t size);
-static void serve_ready(int epoll);
+static void serve_ready(int epoll, bool waits);
 
 #include "digest_writer.h"
 #include "grants.h"

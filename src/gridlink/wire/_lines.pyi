@@ -23,6 +23,10 @@ class Writer:
     @property
     def number(self) -> int: ...
     @property
+    def begun(self) -> int:
+        """The number of the last entry that a write has taken."""
+
+    @property
     def written(self) -> int:
         """The number of the last entry that the disk has."""
 

@@ -101,7 +101,7 @@ static int write_record(const Log *log, const char *record, size_t size) {
 
 /* Serves its own lines until there is something to write. False once there never will be. */
 static bool await_entries(Writer *self) {
-    for (;; serve_ready(self->epoll)) {
+    for (;; serve_ready(self->epoll, true)) {
         lock(self->queue);
         bool ready = self->active && self->added > self->begun, over = self->closed && !self->lines;
         self->asleep = !ready && !over;
@@ -126,6 +126,7 @@ static PyObject *writer_run(Writer *self, PyObject *unused) {
         char *record = begin_write(self, now.tv_sec + 1e-9 * now.tv_nsec, &size);
         if (record) end_write(self, size, write_record(&self->log, record, size));
         free(record);
+        serve_ready(self->epoll, false); /* Offers that came meanwhile share the next write. */
     }
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
@@ -213,6 +214,7 @@ static PyTypeObject WriterType = {
                                   {"resume", (PyCFunction)writer_resume, METH_VARARGS},
                                   {NULL}},
     .tp_members = (PyMemberDef[]){{"number", T_LONG, offsetof(Writer, number), READONLY},
+                                  {"begun", T_LONG, offsetof(Writer, begun), READONLY},
                                   {"written", T_LONG, offsetof(Writer, written), READONLY},
                                   {"began", T_DOUBLE, offsetof(Writer, began), READONLY},
                                   {"error", T_INT, offsetof(Writer, error), READONLY},

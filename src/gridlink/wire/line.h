@@ -140,17 +140,17 @@ static void read_line(Line *self, char *bounce) {
         await_rest(self->socket, self->part == BODY ? self->lacking : 0, &self->awaited);
 }
 
-static void serve_ready(int epoll) {
+static void serve_ready(int epoll, bool waits) {
     _Alignas(LINE) char bounce[BOUNCE];
     struct epoll_event events[MOST_EVENTS];
-    for (int k = 0, count = epoll_wait(epoll, events, MOST_EVENTS, -1); k < count; k++)
+    for (int k = 0, count = epoll_wait(epoll, events, MOST_EVENTS, waits ? -1 : 0); k < count; k++)
         if (events[k].data.ptr) read_line(events[k].data.ptr, bounce);
 }
 
 static PyObject *serve(PyObject *module, PyObject *lines) {
     int epoll = PyObject_AsFileDescriptor(lines);
     if (epoll < 0) return NULL;
-    for (PyEval_SaveThread();;) serve_ready(epoll);
+    for (PyEval_SaveThread();;) serve_ready(epoll, true);
 }
 
 static PyObject *line_connect(Line *self, PyObject *args) {

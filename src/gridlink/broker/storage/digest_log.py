@@ -206,7 +206,7 @@ class DigestLog:
             answer, self._after_this = self._after_this, None
             if answer:
                 answer(True)
-        if self._file and self._changed and not self._awaited:
+        if self._file and self._changed and not 0 < self._awaited <= writer.begun:
             self._append(anew=False)
         if self._busy or self._resting:
             return
@@ -291,7 +291,7 @@ class DigestLog:
         runs += [(n, t, 0, d) for n, puts in state.lost.items() if anew for t, d in puts.items()]
         entry = _Runs(state.generation, len(state.rewinds), runs, state.epoch)
         self._awaited, self._changed = writer.add(msgspec.msgpack.encode(entry)), set()
-        self._after_this, self._after_next = self._after_next, None
+        self._after_this, self._after_next = self._after_next or self._after_this, None
 
     def _offered(self, output: Output, attachment: tuple[int, int], *put: int | bytes) -> bytes:
         state = self._state
