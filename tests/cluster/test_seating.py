@@ -41,7 +41,7 @@ def test_a_voters_latest_address_stands_and_none_is_stored(seat):
 
 def test_records_are_replaced_wholly_or_count_as_none():
     due, states = [], [{"run": b"old"}]
-    env = Mock(later=lambda _, action: due.append(action))
+    env = Mock(later=lambda _, action: due.append(action), now=float)
     env.work = lambda _pool, job, done, _failed: due.append(lambda: done(job()))
     store = Mock(swap=lambda _key, _ballot, writes: not states.append(states[-1] | writes))
     new = {"run": b"new"} | {f"placement/{n}": b"new" for n in range(250)}
