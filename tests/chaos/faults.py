@@ -296,7 +296,7 @@ class Faults:
         cluster.network.shut(far, PORT, near, but_for=cluster.brokers[near].pid)
         beyond = cluster.furthest() + _BEYOND
         yield
-        cluster.wait("the ranks to go through near", lambda: cluster.furthest() > beyond)
+        cluster.wait("the ranks to go round", lambda: cluster.furthest() > beyond)
         cluster.network.shut(far, PORT)
 
     def pause_rank(self, rank):

@@ -24,7 +24,7 @@ class Marks:
 
 
 class Disk:
-    block = 16
+    block, lends_descriptors = 16, False
 
     def __init__(self, random):
         self._random = random
@@ -37,7 +37,7 @@ class Disk:
         self.flaky = False
         """Whether half of its calls fail, as while a file server restarts."""
         self.room = 1 << 40
-        self._removed = {}
+        self._removed, self._last_made = {}, {}
 
     @cached_property
     def digests(self):
@@ -53,6 +53,9 @@ class Disk:
         """A torn write leaves any of its blocks, in a file of any length."""
         content = b"".join(map(bytes, chunks))
         assert offset % self.block == len(content) % self.block == 0
+        if not (offset or self.lends_descriptors):
+            self._last_made[shard] = number
+        assert self._last_made.get(shard, number) == number, "only a shard's newest file is open"
         self._may_fail()
         if len(content) > self.free():
             raise OSError(errno.ENOSPC, "No space left on device")
@@ -125,7 +128,7 @@ class Disk:
 class _Beside(Disk):
     """Files of another kind, on the same disk."""
 
-    block = 64
+    block, lends_descriptors = 64, True
     full = property(lambda self: self._disk.full, lambda *_: None)
     flaky = property(lambda self: self._disk.flaky, lambda *_: None)
     tearing = property(lambda self: self._disk.tearing, lambda *_: None)

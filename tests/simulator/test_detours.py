@@ -12,7 +12,7 @@ def tunnels(world):
 
 
 @pytest.mark.parametrize("key", [OCEAN, AIR], ids=["producer", "consumer"])
-def test_it_goes_through_near_until_the_way_to_far_is_open_again(key):
+def test_it_goes_by_a_tunnel_until_the_way_to_far_is_open_again(key):
     def story(world):
         after(world, key, "put", 5)
         shard = world.scenario.homes[key]
@@ -26,7 +26,18 @@ def test_it_goes_through_near_until_the_way_to_far_is_open_again(key):
     play(one_way(steps=150, pace=0.3), story)
 
 
-def test_a_rank_that_starts_again_joins_through_near():
+def test_a_rank_that_can_reach_no_other_machine_goes_through_near():
+    def story(world):
+        after(world, OCEAN, "put", 5)
+        for name in sorted(set(world.names) - {HOME}):
+            sickness.block_rank(world, OCEAN, world.machine(name), 40)
+        sleep(10)
+        after(world, OCEAN, "put", 12)
+
+    play(one_way(), story)
+
+
+def test_a_rank_that_starts_again_joins_by_a_tunnel():
     def story(world):
         after(world, OCEAN, "put", 5)
         sickness.block_rank(world, OCEAN, world.machine(world.placements()[HOME].far.name), 30)
@@ -36,7 +47,7 @@ def test_a_rank_that_starts_again_joins_through_near():
     play(one_way(), story)
 
 
-def test_it_goes_through_far_to_a_near_holder_on_another_machine():
+def test_it_goes_by_a_tunnel_to_a_near_holder_on_another_machine():
     def story(world):
         after(world, OCEAN, "put", 2)
         faults.destroy_broker(world, HOME)

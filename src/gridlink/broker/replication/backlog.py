@@ -21,7 +21,9 @@ from gridlink.wire.env import Peer
 LARGE = 4 << 20
 """The bytes of a backlog that is worth copying behind the puts. They wait for a smaller one."""
 WINDOW = 16 << 20
-"""The most bytes of blobs asked for at a time, if there are several."""
+"""The most bytes of blobs asked for at a time, if there are several, and written at once."""
+_BURST = 0.1
+"""Seconds that a window should take. A rest as long follows, since the puts share its link."""
 _MOST_ROUNDS = 20
 """Of asking for blobs that the partner has released, and this holder has yet to."""
 
@@ -61,8 +63,10 @@ class BacklogCopy:
         self._awaited: dict[bytes, list[Callable[[], None]]] = {}
         self._received: list[Blob] = []
         self._window: set[bytes] = set()
+        self._width, self._asked_at = WINDOW / 16, 0.0
         self._rounds = 0
-        self._checking, self._spilling = True, False
+        self._checking, self._resting = True, False
+        self._rest_timer = epoch.timer(self._end_rest)
         self._round_timer = epoch.timer(self._next_round)
         self._repaired = epoch.handlers[m.BlobData]
         epoch.handlers[m.BlobData], epoch.fetch_first = self._fill, self._fetch_first
@@ -109,10 +113,10 @@ class BacklogCopy:
         self._next_window()
 
     def _next_window(self) -> None:
-        if self._window or self._spilling or self._epoch.sealed:
+        if self._window or self._resting or self._epoch.sealed:
             return
-        size = 0
-        while self._queue and size < WINDOW and len(self._window) < BLOBS_A_TURN:
+        size, self._asked_at = 0, self._epoch.env.now()
+        while self._queue and size < self._width and len(self._window) < BLOBS_A_TURN:
             if blob := self._lacking.get(self._queue.pop()):
                 self._window.add(blob.digest)
                 size += blob.size
@@ -134,27 +138,33 @@ class BacklogCopy:
         if digest in self._window:
             self._window.remove(digest)
             if not self._window:
-                self._keep_received()
+                self._end_window()
 
     def _strike(self, digest: bytes) -> None:
         self._lacking.pop(digest, None)
         for then in self._awaited.pop(digest, ()):
             then()
 
-    def _keep_received(self) -> None:
+    def _end_window(self) -> None:
         """A log's later records have only new steps, so these need files of their own."""
-        store, memory = self._epoch.store, self._epoch.context.memory
+        store, memory, now = self._epoch.store, self._epoch.context.memory, self._epoch.env.now
+        took, self._resting = now() - self._asked_at, True
+        self._width = min(WINDOW, max(WINDOW / 64, self._width * (2 if took < _BURST else 0.5)))
+
+        def rest() -> None:
+            self._rest_timer.set(max(0.0, self._asked_at + took + min(took, 10 * _BURST) - now()))
+
+        if sum(blob.size for blob in self._received) < WINDOW:
+            return rest()
         received, self._received = self._received, []
-
-        def go_on() -> None:
-            self._spilling = False
-            self._next_window()
-
-        if received and (store.disk_state or store.busy or memory.used > SPILL_AT * memory.budget):
-            self._spilling = True
-            store.spill(received, go_on)
+        if store.disk_state or store.busy or memory.used > SPILL_AT * memory.budget:
+            store.spill(received, rest)
         else:
-            go_on()
+            rest()
+
+    def _end_rest(self) -> None:
+        self._resting = False
+        self._next_window()
 
     def _next_round(self) -> None:
         named = {blob.digest for blob in freeze(self._epoch.state)[1]}

@@ -333,7 +333,8 @@ class ShardStore:
         batch = Batch(self._disk, self._shard, self._number)
         if loose:
             batch.add_blobs(_distinct(self._unwritten(loose)))
-        named = self._add_changes(batch, state) if state and not loose else None
+            self.changes.forget()  # Only a shard's newest file can be appended to.
+        named = self._add_changes(batch, state) if state else None
         if named is not None and self._must_vouch:
             self._vouch(batch, self._end)
         self._must_vouch = False  # A write that fails is followed by a snapshot, which vouches.
