@@ -11,13 +11,13 @@ Bools = NDArray[np.bool_]
 def starts_of(counts: NDArray[np.signedinteger]) -> Ints:
     """Where each row of these lengths begins, and lastly where they all end."""
     starts = np.zeros(len(counts) + 1, np.int64)
-    np.cumsum(counts, out=starts[1:])
+    counts.cumsum(out=starts[1:])
     return starts
 
 
 def spread(counts: Ints) -> tuple[Ints, Ints]:
     """For each entry of rows of these lengths: its row, and its place in that row."""
-    row = np.repeat(np.arange(len(counts)), counts)
+    row = np.arange(len(counts)).repeat(counts)
     return row, np.arange(len(row)) - starts_of(counts)[row]
 
 

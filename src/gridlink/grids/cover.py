@@ -8,6 +8,7 @@ import numpy as np
 
 from gridlink.grids.arrays import Bools, Floats, Ints
 
+_Spans = tuple[tuple[slice, slice], tuple[Ints, ...]]
 _SLACK = 1e-3
 """Degrees added all round a box, so that copies of a cell that differ by rounding go together."""
 
@@ -46,8 +47,12 @@ def touching(boxes: Floats, bins: Bools) -> Bools:
     """For each box, whether it touches a true bin."""
     if not len(boxes):
         return np.zeros(0, bool)
-    (band, columns), (left, right, bottom, top) = _spans(boxes, len(bins))
-    below = np.zeros((top.max() + 1, right.max() + 1), np.int32)
+    return _touching(_spans(boxes, len(bins)), bins)
+
+
+def _touching(spans: _Spans, bins: Bools) -> Bools:
+    (band, columns), (left, right, bottom, top) = spans
+    below = np.zeros((band.stop - band.start + 1, columns.stop - columns.start + 1), np.int32)
     below[1:, 1:] = np.tile(bins[band], 2)[:, columns]
     below = below.cumsum(axis=1, dtype=np.int32).cumsum(axis=0, dtype=np.int32)
     inside = below[top, right] - below[top, left] - below[bottom, right] + below[bottom, left]
@@ -63,15 +68,16 @@ class Lookup:
         across = [(x + columns.start) % (2 * rows) for x in (left, right - 1)]
         self._corners = np.array([y + x for y in down for x in across])
         self._large = np.flatnonzero((right - left > 2) | (top - bottom > 2))
-        self._boxes = boxes[self._large]
+        self._spans = _spans(boxes[self._large], rows) if len(self._large) else None
 
     def touching(self, bins: Bools) -> Bools:
         found = np.asarray(bins.take(self._corners).any(axis=0))
-        found[self._large] = touching(self._boxes, bins)
+        if self._spans:
+            found[self._large] = _touching(self._spans, bins)
         return found
 
 
-def _spans(boxes: Floats, rows: int) -> tuple[tuple[slice, slice], tuple[Ints, ...]]:
+def _spans(boxes: Floats, rows: int) -> _Spans:
     """The window that the boxes take up, on a map that goes twice round the sphere, and their
     half-open ranges of bins within it: left, right, bottom and top."""
     padded = boxes + np.array([-_SLACK, _SLACK, 90 - _SLACK, 90 + _SLACK])

@@ -187,16 +187,20 @@ def _tables(
         for piece, sender in zip(pieces.tolist(), sender_of_piece[pieces].tolist(), strict=True):
             needs.setdefault(sender, {}).setdefault(rank, []).append(sources.ranks[piece])
 
-    tables = {}
-    for sender in sorted(needs):
-        span = np.searchsorted(sender_of_piece, [sender, sender + 1])
-        table = tables[sender] = SendTable(needs[sender], [], {rank: [] for rank in needs[sender]})
-        for k, router in enumerate(routers):
-            wanted = {rank: router.within(inboxes[rank][k].keys, span) for rank in table.needs}
-            keys = distinct(np.concatenate(list(wanted.values())))
-            table.routes.append(router.route(keys))
-            for rank, own in wanted.items():
-                table.rows[rank].append(np.searchsorted(keys, own).astype(np.int32))
+    senders = sorted(needs)
+    tables = {each: SendTable(needs[each], [], {r: [] for r in needs[each]}) for each in senders}
+    spans = np.searchsorted(sender_of_piece, np.add.outer(senders, [0, 1]))
+    for k, router in enumerate(routers if senders else ()):
+        keys = distinct(np.concatenate([mine[k].keys for mine in inboxes.values()]))
+        bounds = router.bounds(keys, spans)
+        for table, (begin, end) in zip(tables.values(), bounds, strict=True):
+            table.routes.append(router.route(keys[begin:end]))
+        for rank, mine in inboxes.items():
+            places = np.searchsorted(keys, mine[k].keys).astype(np.int32)
+            own = router.bounds(mine[k].keys, spans)
+            for table, (first, _), (begin, end) in zip(tables.values(), bounds, own, strict=True):
+                if rank in table.rows:
+                    table.rows[rank].append(places[begin:end] - first)
     return tables
 
 

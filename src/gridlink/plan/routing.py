@@ -125,10 +125,10 @@ class Router:
         whole = Route(sources.ranks[own], sources.sizes[own], both.reading(rows))
         return whole.take(_interleaved(finished))
 
-    def within(self, keys: Ints, pieces: Ints) -> Ints:
-        """Of ascending keys, those from the first of two pieces up to the second."""
-        begin, end = np.searchsorted(keys, pieces * self._span)
-        return keys[begin:end]
+    def bounds(self, keys: Ints, spans: Ints) -> list[list[int]]:
+        """For each span of pieces, where among these ascending keys its own begin and end."""
+        found: list[list[int]] = np.searchsorted(keys, spans * self._span).tolist()
+        return found
 
     def _pieces_of(self, numbers: NDArray[Any]) -> Ints:
         return np.flatnonzero(np.bincount(self._sources.piece[numbers]))
