@@ -77,8 +77,10 @@ def put_that_only_the_far_holder_has_is_tried_again(world):
 @case(one_way(air={"delivery": "bundled"}), mutations.unpinned_slots, "^(wrong|damaged)")
 def ranks_write_slots_while_a_lagging_consumer_still_needs_their_pieces(world):
     world.start()
+    made = set()
+    world.watchers.append(lambda rank, *call: made.add((rank.key, *call)))
     air = after(world, AIR, "get", 0, pause=True)
-    after(world, OCEAN, "put", 3)
+    expect(lambda: (OCEAN, "put", 3) in made)
     faults.zombie(world, OCEAN, 1, differs=True)
     sleep(2)
     air.resume()

@@ -280,10 +280,11 @@ def a_consumer_waits_in_mpi_while_its_shard_fails_over(world):
 def _freeze_and_fail_over(world, holder):
     """The air's own threads cannot run, as in compiled code that keeps Python's lock."""
     world.start()
-    ocean, air = after_each(world, (OCEAN, "put", 3), (AIR, "get", 3), pause=True)
-    sleep(0.01)
-    faults.destroy_broker(world, getattr(world.placements()["b4"], holder).name)
-    sleep(3)
+    with holding(world, m.Receipts, lambda _, receipts: receipts.unread[0][0] == 4):
+        ocean, air = after_each(world, (OCEAN, "put", 3), (AIR, "get", 3), pause=True)
+        sleep(0.01)
+        faults.destroy_broker(world, getattr(world.placements()["b4"], holder).name)
+        sleep(3)
     faults.destroy_broker(world, far_holder(world))  # Its credit is worked out anew.
     sleep(3)
     ocean.resume()
