@@ -1,15 +1,17 @@
 import os
 import shutil
 import subprocess
+import tracemalloc
 
 import netCDF4
 import numpy as np
 import pytest
 
 from gridlink.errors import ConfigError
+from gridlink.grids.files import hdf5, netcdf
 from gridlink.grids.grid import Grid
 from gridlink.regrid.export import write_map
-from gridlink.regrid.mapfile import needed, read_rows
+from gridlink.regrid.mapfile import has_negatives, needed, read_rows
 from gridlink.regrid.weights import weights
 from tests.grids import gridfiles, shapes
 from tests.harness import cli
@@ -29,8 +31,9 @@ SCRIP_NAMES = {
 }
 
 
-@pytest.fixture
-def path(tmp_path):
+@pytest.fixture(params=[netcdf.BATCH, 37], ids=["at once", "in batches"])
+def path(tmp_path, request, monkeypatch):
+    monkeypatch.setattr(netcdf, "BATCH", request.param)
     write_map(tmp_path / "map.nc", "conservative", SOURCE.cells(), TARGET.cells(), 2)
     return tmp_path / "map.nc"
 
@@ -41,6 +44,23 @@ def test_a_part_of_a_map_reads_back_with_the_same_bits(path):
     found = read_rows(path, SOURCE.cells(needed(path, part)), part)
     for name in ("starts", "sources", "weights"):
         np.testing.assert_array_equal(getattr(found, name), getattr(expected, name))
+
+
+def test_a_few_rows_are_read_without_holding_the_whole_map(tmp_path, monkeypatch):
+    monkeypatch.setattr(netcdf, "BATCH", 1000)
+    monkeypatch.setattr(hdf5, "_SEARCHED", 1000)
+    source, target, path = shapes.regular(300), shapes.regular(200), tmp_path / "map.nc"
+    write_map(path, "conservative", source.cells(), target.cells(), 2)
+    part = target.cells([3, 40_000, 70_000])
+    theirs = source.cells(needed(path, part))
+    read_rows(path, theirs, part)
+    tracemalloc.start()
+    try:
+        assert read_rows(path, theirs, part).sums() == pytest.approx(1)
+        assert not has_negatives(path)
+        assert tracemalloc.get_traced_memory()[1] < 4 * source.mask.size
+    finally:
+        tracemalloc.stop()
 
 
 def test_cells_that_the_run_masks_are_left_out_of_a_map(path):

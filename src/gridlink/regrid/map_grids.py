@@ -44,11 +44,20 @@ def side_of(file: File, role: str) -> Side:
     return Side(role, f"{p}_address", size, dims, centres, corners, *of_cells)
 
 
-def per_cell(file: File, name: str, cells: int) -> Floats:
-    values = file.numbers(name)
-    if values.shape[:1] != (cells,):
-        raise file.error(f'"{name}" has shape {values.shape}, but its grid has {cells} cells.')
-    return values.reshape(cells, -1)
+def per_cell(file: File, name: str, cells: int, wanted: Ints | None = None) -> Floats:
+    """A row for each of the `wanted` cells, or for all."""
+    if (shape := file.shape(name))[:1] != (cells,):
+        raise file.error(f'"{name}" has shape {shape}, but its grid has {cells} cells.')
+    if wanted is None:
+        return file.numbers(name).reshape(cells, -1)
+    batches, order = file.batches(name), np.argsort(wanted, kind="stable")
+    found, ascending = np.empty((len(wanted), *shape[1:])), wanted[order]
+    for batch in batches:
+        first, last = np.searchsorted(ascending, [batch.start, batch.stop])
+        if first < last:
+            values = file.numbers(name, file.along(name, batch))
+            found[order[first:last]] = values[ascending[first:last] - batch.start]
+    return found.reshape(len(wanted), math.prod(shape[1:]))
 
 
 def _dims(file: File, side: Side) -> tuple[int, ...]:
@@ -101,7 +110,7 @@ def lie_apart(file: File, sources: Ints, targets: Ints) -> Bools:
     if not len(sources) or any(side.corners[0] not in file for side in sides):
         return np.zeros(len(sources), bool)
     for side, cells in zip(sides, (sources, targets), strict=True):
-        lon, lat = (_degrees(file, name, size_of(file, side))[cells] for name in side.corners)
+        lon, lat = (_degrees(file, name, size_of(file, side), cells) for name in side.corners)
         polygons.tidy(lon, lat)
         corners = polygons.vectors(lon, lat)
         spokes = corners - corners.mean(axis=1, keepdims=True)
@@ -124,7 +133,7 @@ def _check_places(file: File, side: Side, cells: Cells) -> None:
     for names in (side.centres, side.corners):
         if not len(cells) or names[0] not in file:
             continue
-        lon, lat = (_degrees(file, name, math.prod(cells.shape))[cells.index] for name in names)
+        lon, lat = (_degrees(file, name, math.prod(cells.shape), cells.index) for name in names)
         allowed = _ASTRAY * np.radians(cells.diameters())
         if names is side.centres:
             apart = polygons.vectors(lon[:, 0], lat[:, 0]) - cells.points()
@@ -143,6 +152,6 @@ def _check_places(file: File, side: Side, cells: Cells) -> None:
         )
 
 
-def _degrees(file: File, name: str, cells: int) -> Floats:
-    values = per_cell(file, name, cells)
+def _degrees(file: File, name: str, cells: int, wanted: Ints | None = None) -> Floats:
+    values = per_cell(file, name, cells, wanted)
     return np.degrees(values) if file.text(name, "units").lower().startswith("rad") else values

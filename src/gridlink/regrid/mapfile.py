@@ -1,15 +1,21 @@
-"""Weights from a map file of ESMF, TempestRemap, SCRIP or CDO, checked against both grids."""
+"""Weights from a map file of ESMF, TempestRemap, SCRIP or CDO, checked against both grids.
+
+Links are read in batches, and only those that are wanted are kept.
+"""
 
 import logging
 import math
 import os
 import re
+from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate, spread, sums
 from gridlink.grids.cells import Cells
-from gridlink.grids.files.netcdf import File, open_file
+from gridlink.grids.files.netcdf import MAX_VALUES, File, open_file
 from gridlink.regrid.map_checks import REMAKE, other_method, refuse_double_counts, refuse_far_links
 from gridlink.regrid.map_grids import (
     Side,
@@ -37,6 +43,7 @@ _SLIVER = 1e-3
 """So does one no larger than this, in a row that sums to no more than 0, as at SCRIP's poles."""
 _ABSURD = 1e100
 """Sums of weights this large could overflow, as could dividing by weights as small."""
+_CELLS_AT_ONCE = 1 << 21
 _SPELLINGS = {"fracartr": "fracarea", "nonenone": "none", "no norm": "none"}
 """OASIS's words for normalizations."""
 _FRACTIONS_UNKNOWN = "fracarea, with false fractions"
@@ -77,10 +84,10 @@ def needs_negatives(path: str | os.PathLike[str]) -> bool:
     From a fine grid to a coarse one all weights are small, so they are compared with the largest.
     """
     with open_file(path) as file:
-        weight = _weights(file)
+        lowest, highest = _extremes(file)
         says_so = "second" in file.text(None, "ESMF_regrid_method").lower()
-        least = _ROUNDING if says_so else _SLIVER * min(weight.max(initial=0), 1)
-        return bool((weight < -least).any()) and not _why_unconserving(file)
+        least = _ROUNDING if says_so else _SLIVER * min(highest, 1)
+        return lowest < -least and not _why_unconserving(file)
 
 
 def is_by_scrip(path: str | os.PathLike[str]) -> bool:
@@ -131,13 +138,13 @@ def masks_any_source(path: str | os.PathLike[str], source: Cells) -> bool:
 
 def _is_unmasked(file: File, role: str, cells: Cells) -> Bools:
     """If the map states no mask, a source that it does not link may hold anything, and is left."""
-    side, size, weight = side_of(file, role), math.prod(cells.shape), _weights(file)
-    unmasked = np.full(size, role == "target")
+    side, size = side_of(file, role), math.prod(cells.shape)
+    unmasked = np.full(len(cells), role == "target")
     if side.mask in file:
-        unmasked = per_cell(file, side.mask, size)[:, 0] > 0
-    if len(weight):
-        unmasked[_addresses(file, side.address, _is_used(weight), size)] = True
-    return np.asarray(unmasked[cells.index])
+        unmasked = per_cell(file, side.mask, size, cells.index)[:, 0] > 0
+    for _, address in _links(file, **{role: size}):
+        unmasked[_matches(cells.index, address)[0]] = True
+    return unmasked
 
 
 def sloped_sources(path: str | os.PathLike[str], source: Cells) -> Ints:
@@ -146,10 +153,9 @@ def sloped_sources(path: str | os.PathLike[str], source: Cells) -> Ints:
     Those cannot be taken out of it, so it is refused if one is absent from `source`.
     """
     with open_file(path) as file:
-        used = _is_used(weight := _weights(file))
-        row = _addresses(file, side_of(file, "target").address, used, math.inf)
-        column = _addresses(file, side_of(file, "source").address, used, math.prod(source.shape))
-        sloped = distinct(column[np.isin(row, row[weight[used] < -_ROUNDING])])
+        links = _links(file, target=math.inf, source=math.prod(source.shape))
+        weight, row, column = map(np.concatenate, zip(*links, strict=True))
+        sloped = distinct(column[np.isin(row, row[weight < -_ROUNDING])])
         for absent in sloped[~locate(source.index[source.mask], sloped)[1]][:1]:
             raise file.error(
                 f"this second-order map uses source cell {absent}, which the producer masks or no "
@@ -172,13 +178,22 @@ def refuse_local(path: str | os.PathLike[str]) -> None:
 def unused(path: str | os.PathLike[str]) -> str:
     """What of the map is left out, if anything is. Raises ConfigError if it cannot be applied."""
     with open_file(path) as file:
-        _weights(file)
+        _extremes(file)
         return _unused(file)
 
 
 def has_negatives(path: str | os.PathLike[str]) -> bool:
     with open_file(path) as file:
-        return bool((_weights(file) < 0).any())
+        return _extremes(file)[0] < 0
+
+
+def _extremes(file: File) -> tuple[float, float]:
+    """The lowest and the highest of the weights, and of 0."""
+    lowest = highest = 0.0
+    for _, weight in _weights(file):
+        lowest = float(np.fmin.reduce(weight, initial=lowest))
+        highest = float(np.fmax.reduce(weight, initial=highest))
+    return lowest, highest
 
 
 def _unused(file: File) -> str:
@@ -223,29 +238,35 @@ def _says_conservative(file: File) -> bool:
 def _adds_totals(file: File) -> bool:
     """Whether it hands each source whole to one target, whatever their areas."""
     is_named = "destination to source" in file.text(None, "ESMF_regrid_method").lower()
-    if not is_named or not (used := _is_used(weight := _weights(file))).any():
-        return False
-    column = _addresses(file, side_of(file, "source").address, used, math.inf)
-    return bool((weight[used] == 1).all()) and len(distinct(column)) == len(column)
+    columns = []
+    for weight, column in _links(file, source=math.inf) if is_named else ():
+        if (weight != 1).any():
+            return False
+        columns.append(column)
+    return bool(columns) and len(distinct(np.concatenate(columns))) == sum(map(len, columns))
 
 
 def why_no_shares(path: str | os.PathLike[str]) -> str:
     """What shows that its rows' sums are not the covered shares of cells, if anything does."""
     with open_file(path) as file:
         is_local = file.text(None, "map_method").lower().startswith("locally")
-        if is_local or not (used := _is_used(weight := _weights(file))).any():
+        if is_local or not any(_links(file)):
             return ""  # `refuse_local` leaves no choice.
         source, target = side_of(file, "source"), side_of(file, "target")
-        row = _addresses(file, target.address, used, targets := size_of(file, target))
-        column = _addresses(file, source.address, used, size_of(file, source))
-        weight, (cells, place) = weight[used], np.unique(row, return_inverse=True)
-        if _normalization(file) in ("fracarea", "none"):
-            weight = weight * _rescaling(file, target, targets)[row]
-        total = sums(place, weight, len(cells))
+        sizes = {"target": size_of(file, target), "source": size_of(file, source)}
+        if not 0 <= sizes["target"] <= MAX_VALUES:
+            raise file.error(f"this map's target grid has {sizes['target']:,} cells. {REMAKE}")
+        total = np.zeros(sizes["target"])
+        for weight, row, _ in _links(file, **sizes):
+            np.add.at(total, row, weight)
+        for first in range(0, len(total), _CELLS_AT_ONCE):
+            linked = first + np.flatnonzero(total[first : first + _CELLS_AT_ONCE])
+            total[linked] *= _rescaling(file, target, len(total), linked)
         if total.max() > 1 + TWICE:
-            return f"gives target cell {cells[total.argmax()]} a fraction of {total.max():.4g}"
-        partial = total[place] < 1 - TWICE
-        for link in np.flatnonzero(partial)[lie_apart(file, column[partial], row[partial])][:1]:
+            return f"gives target cell {total.argmax()} a fraction of {total.max():.4g}"
+        links = (np.stack(cells) for _, *cells in _links(file, **sizes))
+        row, column = np.hstack([each[:, total[each[0]] < 1 - TWICE] for each in links])
+        for link in np.flatnonzero(lie_apart(file, column, row))[:1]:
             return f"moves source cell {column[link]} to target cell {row[link]}, which lies apart"
     return ""
 
@@ -260,7 +281,7 @@ def conserved_areas(
         names = side_of(file, "source").area, side_of(file, "target").area
         if all(name in file for name in names):
             theirs, ours = (
-                per_cell(file, name, math.prod(cells.shape))[cells.index, 0]
+                per_cell(file, name, math.prod(cells.shape), cells.index)[:, 0]
                 for name, cells in zip(names, (source, target), strict=True)
             )
             if (theirs > 0).any():
@@ -273,7 +294,7 @@ def _why_unconserving(file: File) -> str:
     """A map that names no method must deliver no source cell more than once."""
     if method := other_method(file):
         return f'a map of the method "{method}"'
-    if _says_conservative(file) or not len(_weights(file)):
+    if _says_conservative(file) or not any(_weights(file)):
         return ""
     if (share := _delivered(file)) is None:
         return "a map that names no method, and gives no areas by which to check it, perhaps"
@@ -289,14 +310,14 @@ def _delivered(file: File) -> Floats | None:
     """
     source, target = side_of(file, "source"), side_of(file, "target")
     theirs, ours = areas_of(file, source), areas_of(file, target)
-    if theirs is None or ours is None or not len(weight := _weights(file)):
+    if theirs is None or ours is None or not any(_weights(file)):
         return None
-    used = _is_used(weight)
-    row = _addresses(file, target.address, used, len(ours))
-    column = _addresses(file, source.address, used, len(theirs))
-    delivered = sums(column, weight[used] * ours[row], len(theirs))
+    delivered, repeated = np.zeros(len(theirs)), np.zeros(len(theirs), bool)
+    is_copy = coincide(file, target, len(ours))
+    for weight, row, column in _links(file, target=len(ours), source=len(theirs)):
+        np.add.at(delivered, column, weight * ours[row])
+        repeated[column[is_copy[row]]] = True
     share: Floats = np.divide(delivered, theirs, out=np.ones(len(theirs)), where=theirs > 0)
-    repeated = column[coincide(file, target, len(ours))[row]]
     share[repeated] = np.minimum(share[repeated], 1)
     share[coincide(file, source, len(theirs)) & (share == 0)] = 1
     return share
@@ -344,52 +365,60 @@ def _originals(rows: Rows, source: Cells) -> Ints:
 
 def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints, Ints, Floats]:
     """Of the unmasked target cells: places in `target`, global source indices and weights."""
-    side = side_of(file, "target")
-    weight = _weights(file)
-    if not len(weight):
-        return target.index[:0], target.index[:0], weight
-    used = _is_used(weight)
-    weight = weight[used]
-    row = _addresses(file, side.address, used, math.prod(target.shape))
-    column = _addresses(file, side_of(file, "source").address, used, sources)
-    index = target.index[target.mask]
-    first, last = (np.searchsorted(index, row, end) for end in ("left", "right"))
-    wanted, version = spread(last - first)
-    weight = weight[wanted] * _rescaling(file, side, math.prod(target.shape))[row[wanted]]
+    index, size = target.index[target.mask], math.prod(target.shape)
+    kept = [(index[:0], index[:0], np.zeros(0))]
+    for weight, row, column in _links(file, target=size, source=sources):
+        place, link = _matches(index, row)
+        kept.append((place, column[link], weight[link]))
+    place, column, weight = map(np.concatenate, zip(*kept, strict=True))
+    if len(weight):
+        weight *= _rescaling(file, side_of(file, "target"), size, index)[place]
     if (wrong := ~(abs(weight) < _ABSURD)).any():
-        cell = row[wanted][wrong][0]
+        cell = index[place[wrong][0]]
         raise file.error(f"a weight of target cell {cell} is missing or not finite. {REMAKE}")
-    return np.flatnonzero(target.mask)[first[wanted] + version], column[wanted], weight
+    return np.flatnonzero(target.mask)[place], column, weight
 
 
-def _weights(file: File) -> Floats:
+def _matches(ascending: Ints, address: Ints) -> tuple[Ints, Ints]:
+    """The places in each of every pair that is equal. A cell may be there in several versions."""
+    first, last = (np.searchsorted(ascending, address, end) for end in ("left", "right"))
+    link, version = spread(last - first)
+    return first[link] + version, link
+
+
+def _links(file: File, **sizes: float) -> Iterator[tuple[NDArray[Any], ...]]:
+    """Batches of the used links: their weights, and their cells on each side that is named.
+
+    OASIS fills unused links with weight 0 and address 0.
+    """
+    sides = [(side_of(file, role).address, size) for role, size in sizes.items()]
+    for batch, weight in _weights(file):
+        used = ~(abs(weight) < 1 / _ABSURD)
+        cells = [_addresses(file, name, batch, used, size) for name, size in sides]
+        if used.any():
+            yield weight[used], *cells
+
+
+def _weights(file: File) -> Iterator[tuple[slice, Floats]]:
     """SCRIP's conservative maps have two more weights for each link, to multiply gradients."""
-    name = _weights_name(file)
-    if file.shape(name)[:1] == (0,):
-        return np.zeros(0)
-    weight = file.numbers(name)
-    method = file.text(None, "map_method")
-    if weight.ndim == 2 and weight.shape[1] in (1, 3):
-        weight = weight[:, 0]
-    if weight.ndim != 1 or re.search("largest", method, re.IGNORECASE):
+    shape, method = file.shape(name := _weights_name(file)), file.text(None, "map_method")
+    if shape[:1] == (0,):
+        return
+    if not shape or shape[1:] not in ((), (1,), (3,)) or re.search("largest", method, re.I):
         raise file.error(
-            f'a map of the method "{method}", with "{name}" of shape {weight.shape}, is not a '
+            f'a map of the method "{method}", with "{name}" of shape {shape}, is not a '
             "weighted sum of source values. Use a conservative, bilinear or nearest map, or ESMF's "
             'patch; or no map, and method = "conservative2".'
         )
-    return weight
+    for batch in file.batches(name):
+        weight = file.numbers(name, file.along(name, batch))
+        yield batch, weight.reshape(len(weight), -1)[:, 0]
 
 
-def _is_used(weight: Floats) -> Bools:
-    """OASIS fills unused links with weight 0 and address 0."""
-    return ~(abs(weight) < 1 / _ABSURD)
-
-
-def _addresses(file: File, name: str, used: Bools, cells: float) -> Ints:
-    address = file.integers(name)
-    if address.shape != used.shape:
-        raise file.error(f'"{name}" has shape {address.shape}, but there are {len(used)} weights.')
-    address = address[used]
+def _addresses(file: File, name: str, batch: slice, used: Bools, cells: float) -> Ints:
+    if (shape := file.shape(name)) != (links := file.shape(_weights_name(file))[:1]):
+        raise file.error(f'"{name}" has shape {shape}, but there are {links[0]} weights.')
+    address = file.integers(name, at=file.along(name, batch))[used]
     if len(address) and (address.min() < 1 or address.max() > cells):
         raise file.error(
             f'"{name}" runs from {address.min()} to {address.max()}, but must count the cells of '
@@ -409,10 +438,10 @@ def _normalization(file: File) -> str:
     return _FRACTIONS_UNKNOWN if stated == "fracarea" and suspect else stated
 
 
-def _rescaling(file: File, side: Side, cells: int) -> Floats:
-    """For each target cell, what turns its weights into shares of its whole area."""
+def _rescaling(file: File, side: Side, cells: int, wanted: Ints) -> Floats:
+    """For each wanted target cell, what turns its weights into shares of its whole area."""
     if _normalization(file) == "fracarea":
-        return per_cell(file, side.fraction, cells)[:, 0]
+        return per_cell(file, side.fraction, cells, wanted)[:, 0]
     if _normalization(file) == "none":
-        return 1 / per_cell(file, side.area, cells)[:, 0]
-    return np.ones(cells)
+        return 1 / per_cell(file, side.area, cells, wanted)[:, 0]
+    return np.ones(len(wanted))

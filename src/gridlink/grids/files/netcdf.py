@@ -24,6 +24,8 @@ MAX_CELLS = 50_000_000
 MAX_VALUES = 300_000_000
 """The most values read from one variable."""
 MAX_TEXT = 1_000_000
+BATCH = 1 << 17
+"""The rows that are read at once of a long variable."""
 
 _LIBRARY = threading.RLock()
 """The netCDF library is not thread-safe, and its wrapper releases the GIL."""
@@ -140,8 +142,20 @@ class File:
             values[missing] = np.nan
         return values
 
-    def integers(self, name: str, missing: int = -1) -> Ints:
-        values = self.numbers(name)
+    def batches(self, name: str) -> list[slice]:
+        """Along its first dimension. A compressed chunk is read whole in any case."""
+        if (size := math.prod(self.shape(name))) > MAX_VALUES:
+            raise self.error(f'"{name}" has {size:,} values; the limit is {MAX_VALUES:,}.')
+        with _reading(self.path):
+            chunk = self._variable(name).chunking()
+        step = max(BATCH, chunk[0]) if isinstance(chunk, list) else BATCH
+        return [slice(at, at + step) for at in range(0, self.shape(name)[0], step)]
+
+    def along(self, name: str, batch: slice) -> dict[str, slice]:
+        return {self.dimensions(name)[0]: batch}
+
+    def integers(self, name: str, missing: int = -1, at: Mapping[str, slice] | None = None) -> Ints:
+        values = self.numbers(name, at)
         values[np.isnan(values)] = missing
         if (values != np.rint(values)).any() or (abs(values) > 2**53).any():
             raise self.error(f'"{name}" must hold whole numbers.')
