@@ -157,7 +157,7 @@ static void start(void) {
     }
     PyGILState_STATE lock = PyGILState_Ensure();
     /* Importing Python's signal module claims SIGINT, whatever the configuration says. */
-    Py_XDECREF(PyImport_ImportModule("signal"));
+    Py_XDECREF(PyImport_ImportModule("_signal"));
     sigaction(SIGINT, &interrupt, NULL);
     import_calls(own_interpreter);
     PyGILState_Release(lock);

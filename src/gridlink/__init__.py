@@ -1,6 +1,12 @@
 """Gridlink: gridded fields between separately running parallel simulations."""
 
 import os
+
+from gridlink.util import module_cache as _module_cache
+
+if "GRIDLINK_RUN" in os.environ:  # That run's launcher has checked the cache.
+    _module_cache.use()
+
 from importlib import import_module
 from typing import TYPE_CHECKING, Any
 

@@ -17,6 +17,7 @@ from gridlink.launch.edits.handover import (
     has_store,
     refuse_earlier_carryovers,
 )
+from gridlink.util import module_cache_writer
 from gridlink.util.mounts import mounts_of
 from gridlink.wire.folder import RunFolder, RunManifest
 
@@ -30,6 +31,7 @@ def begin_job(
 ) -> None:
     """The last step of every launcher before its brokers start. It must have the folder's turn."""
     _require_disks(manifest.run, folder)
+    module_cache_writer.refresh()
     if apart and folder.manifest_file.exists():
         manifest = replace(manifest, unnoted=folder.manifest().unnoted)
     is_upgraded = lacks_notes(folder)

@@ -1,0 +1,55 @@
+"""Keeps the file of `module_cache.py` up to date. A rank that lacks it only starts slower."""
+
+import marshal
+import os
+import subprocess
+import sys
+from contextlib import suppress
+from importlib import import_module
+from importlib.machinery import ExtensionFileLoader, SourceFileLoader
+from pathlib import Path
+from tempfile import NamedTemporaryFile
+
+from gridlink.util import module_cache
+
+_OF_A_RANK = (
+    "gridlink.client.join",
+    "gridlink.apps.embedding.calls",
+    "gridlink.apps.embedding.model_path",
+)
+_PATIENCE = 60
+
+
+def refresh() -> None:
+    """A new process writes it, since this one has other modules than a rank."""
+    _, versions = module_cache.read()
+    if versions and all(module_cache.version(path) == was for path, was in versions.items()):
+        return
+    folder = Path(module_cache.location()).parent
+    if not folder.is_absolute():  # The user has no home.
+        return
+    program = f"import sys; sys.path[:] = sys.argv[1:]; from {__name__} import write; write()"
+    search = [*map(os.path.abspath, sys.path), str(Path(__file__).parents[2])]
+    with suppress(OSError, subprocess.TimeoutExpired):
+        folder.mkdir(parents=True, exist_ok=True)
+        if os.access(folder, os.W_OK):
+            command = [sys.executable, "-I", "-c", program, *search]
+            subprocess.run(command, input=b"", capture_output=True, timeout=_PATIENCE)
+
+
+def write() -> None:
+    for name in _OF_A_RANK:
+        import_module(name)
+    modules, versions = module_cache.Modules(), dict[str, module_cache.Version]()
+    for name, module in list(sys.modules.items()):
+        loader = getattr(module, "__loader__", None)
+        if isinstance(loader, SourceFileLoader | ExtensionFileLoader) and loader.name == name:
+            for path in (loader.path, os.path.dirname(loader.path)):
+                versions.setdefault(path, module_cache.version(path))
+            code = loader.get_code(name)  # After its version, in case it changes meanwhile.
+            modules[name] = loader.path, marshal.dumps(code) if code else b""
+    target = Path(module_cache.location())
+    with suppress(FileNotFoundError), NamedTemporaryFile(dir=target.parent) as draft:
+        draft.write(module_cache.encode(modules, versions))
+        draft.flush()
+        os.replace(draft.name, target)
