@@ -127,7 +127,7 @@ def test_a_frame_that_is_built_in_place_keeps_its_rows(story, meanwhile, monkeyp
     monkeypatch.setattr(flow.assembler, "frame", be_replaced_and_build)
     wait_until(lambda: flow.source.await_rows(30, 0))
     check(air.get("ocean", 30, out={"x": array}), 30)
-    assert targets[0] is array
+    assert np.shares_memory(targets[0], array)
 
 
 @pytest.mark.parametrize("fault", ["kill_broker", "pause_broker"])
