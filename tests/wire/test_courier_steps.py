@@ -1,6 +1,7 @@
 """The courier's steps, one at a time, between real segments, sockets and boards."""
 
 import socket
+from random import Random
 from select import POLLIN, poll
 from types import SimpleNamespace
 
@@ -16,8 +17,9 @@ from gridlink.wire.courier.core import Courier, Lane, encode, withdraw
 from gridlink.wire.courier.landings import Landings
 from gridlink.wire.courier.orders import FROM_PIECES, Outlet, order
 from gridlink.wire.inbox import Board, Inbox, board_words
-from gridlink.wire.segment import RankSegment, Segment
+from gridlink.wire.segment import RankSegment, Segment, rings
 from gridlink.wire.shared_memory import SharedMemory
+from tests.fuzz.mutations import INTEGERS
 
 TIME = 1 << 33
 
@@ -227,3 +229,21 @@ def test_a_bundle_that_is_damaged_or_cut_short_ends_the_connection(ends, read, e
     assert not read.board.is_ready(TIME, 0) and not read.landing.take_over(int)
     with pytest.raises(error):
         ends.lane.take_back()
+
+
+def test_a_model_s_stray_writes_in_its_segment_cannot_crash_or_hang_it(ends):
+    dice, (_, ring, _), sent = Random(0), rings(), 0
+    for _ in range(2000):
+        rank = Rank(ends.courier)
+        given, words = ordered(ends, [rank], backwards(3), plan=7), rank.own.words
+        rank.put(TIME, block(0), [block(20, 3)])
+        at, length, slot = (words[ring + k] for k in range(3))
+        if dice.random() < 0.3:
+            words[dice.choice((0, 1, *range(ring, ring + 4)))] = dice.choice(INTEGERS)
+        else:
+            rank.own.memory.write(dice.randrange(slot, at + length), dice.randbytes(2))
+        rank.outlet.known[0] = TIME
+        news, is_sent = ends.news(), withdraw(given)
+        assert news == ([] if is_sent else ["due"])
+        sent += is_sent and bool(ends.outer.recv(9999))
+    assert 0 < sent < 2000
