@@ -135,7 +135,7 @@ def test_a_region_across_the_seam_has_the_sources_own_cells(start_run, shape):
     found = dataset(run.dir / "archive").sst[0]
     _, lon, lat = (each.values.ravel() for each in xarray.broadcast(found, found.lon, found.lat))
     rows, columns = ((lat + 90) // 30).astype(int), (lon % 360 // 30).astype(int)
-    assert found.size == (13 if shape == (72,) else 15)  # A mesh leaves out its land.
+    assert found.size == 15
     assert ({*rows}, {*columns}) == ({1, 2, 3}, {10, 11, 0, 1, 2})
     np.testing.assert_allclose(
         found.values.ravel(), fields["sst"].filled(np.nan)[rows, columns], 1e-14

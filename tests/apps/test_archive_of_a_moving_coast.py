@@ -3,7 +3,10 @@
 import numpy as np
 import xarray
 
+from gridlink import Grid
+from gridlink.apps.archive.layout import EARTH_RADIUS
 from gridlink.launch import local
+from gridlink.launch.rewind import rewind
 from tests.apps.test_archive import start_archiver
 from tests.harness import results
 from tests.runs.stories import INDEX, globe
@@ -39,3 +42,47 @@ def test_each_file_has_the_mean_of_the_days_on_which_a_cell_was_wet(start_run):
     found = [xarray.load_dataset(file).x[0].fillna(-1) for file in files]
     right = [np.select([INDEX >= 12, INDEX >= 3], [0.5, 1], -1), np.where(INDEX >= 12, 2.5, -1)]
     np.testing.assert_allclose(found, right, rtol=1e-14)
+
+
+LON, LAT = np.meshgrid(np.arange(0.0, 60, 10), np.arange(0.0, 40, 10))
+DAILY = TEXT.format(DAY).replace('"2d"', '"1d"').replace('"x"', '"v"')
+
+
+def curvilinear(sea):
+    return Grid.polygons(np.add.outer(LON, [0, 10, 10, 0]), np.add.outer(LAT, [0, 0, 10, 10]), sea)
+
+
+def one_day(run, sea, *options, cells=INDEX):
+    local.up(run.spec, run.folder, remask=True)
+    ranks = [start_archiver(run, *options, rank=rank) for rank in range(2)]
+    with run.join("ocean", grid=curvilinear(sea), cells=cells) as ocean:
+        ocean.put("out", t := ocean.restart_time, {"v": cells})
+        ocean.checkpoint(t + DAY)
+    results(ranks), run.down()
+
+
+def test_a_store_places_every_cell_that_was_ever_wet_though_ranks_leave_out_land(start_run):
+    run, seas = start_run(DAILY, up=False), [LAT >= 20, np.isin(LAT, [10, 20])]
+    for sea in seas:
+        one_day(run, sea, "--format", "zarr", cells=INDEX[sea])
+    store = xarray.open_zarr(run.dir / "archive/sea.zarr", chunks=None)
+    np.testing.assert_allclose(store.v, np.where(seas, INDEX, np.nan))
+    np.testing.assert_allclose(store.cell_area[1:] / EARTH_RADIUS**2, curvilinear(None).area[1:])
+    np.testing.assert_allclose(store.lat, np.where(LAT >= 10, LAT + 5, np.nan), atol=0.1)
+
+
+def test_a_region_keeps_its_rows_when_the_coast_moves(start_run):
+    run, seas = start_run(DAILY, up=False), [LAT >= 20, LAT >= 10]
+    for sea in seas:
+        one_day(run, sea, "--region", "0,30,0,40")
+    found = [xarray.load_dataset(file).v[0] for file in sorted(run.dir.glob("archive/*.nc"))]
+    np.testing.assert_allclose(found, np.where(seas, INDEX, np.nan)[..., :3])
+
+
+def test_an_archive_that_began_with_a_new_coast_goes_on_when_that_is_undone(start_run, tmp_path):
+    one_day(run := start_run(DAILY, up=False), LAT >= 20)
+    one_day(run, LAT >= 10, "--out", out := tmp_path / "later")
+    rewind(run.folder, DAY)
+    one_day(run, LAT >= 20, "--out", out)
+    found = xarray.load_dataset(out / "sea_2030-02-02.nc").v[0]
+    np.testing.assert_allclose(found, np.where(LAT >= 20, INDEX, np.nan))

@@ -56,6 +56,16 @@ SAME_OUTPUT = {
         MEAN | {"every": 100},
         [(100, 50, 100, 75)],
     ),
+    "lag_gained": (
+        MEAN | {"every": 100},
+        MEAN | {"lag": 10, "every": 100},
+        [(100, 10, 90, 50)],
+    ),
+    "lag_lost": (
+        MEAN | {"lag": 10, "every": 100},
+        MEAN | {"every": 100},
+        [(100, 0, 100, 50)],
+    ),
     "sum": (
         {"reduce": "sum", "lag": 10, "every": 30},
         {"reduce": "sum", "lag": 20, "every": 30},

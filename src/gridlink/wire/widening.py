@@ -21,10 +21,15 @@ def note(folder: Path, old: str, new: str, how: str = WIDENED) -> None:
 
 
 def lineage(folder: Path, digest: str, *also: str) -> list[str]:
-    """A grid's digest, and those that it had before it widened, or `also` changed in other ways."""
+    """A grid's digest, and those that it had before it widened, or `also` changed in other ways.
+
+    Those other changes count in both directions, since they may have been undone.
+    """
     earlier = defaultdict(list)
     for file in sorted(file for how in (WIDENED, *also) for file in folder.glob(f"{how}/*")):
         earlier[file.stem].append(file.suffix[1:])
+        if file.parent.name in also:
+            earlier[file.suffix[1:]].append(file.stem)
     found = [digest]
     for each in found:  # A mask may come back.
         found += earlier.pop(each, ())

@@ -19,7 +19,9 @@ def within(grid: Grid, box: Box) -> Grid:
             f"--region {west:g},{east:g},{south:g},{north:g} has the centre of no unmasked cell. "
             "Widen it, or give it cells of its own, as in --grid 40x30."
         )
-    index = _enclosing((inside if grid.is_rectilinear else exists).reshape(grid.shape))
+    if not grid.is_rectilinear:  # Land counts, since a coast may move, unless it was left blank.
+        inside &= cells.mask | (cells.area() > 0)
+    index = _enclosing(inside.reshape(grid.shape))
 
     def part(values: Floats | None) -> Floats | None:
         return None if values is None else values[index]

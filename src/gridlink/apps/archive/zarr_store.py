@@ -7,7 +7,7 @@ Here a read's chunks go to disk first, and it exists once the consolidated metad
 
 import shutil
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -24,6 +24,8 @@ from gridlink.util.exclusive import unused
 
 _Metadata = dict[str, dict[str, Any]]
 """By the path of each JSON file."""
+_Cells = Mapping[tuple[str, ...], NDArray[np.bool_]]
+"""By the dimensions of their grid."""
 _TIMES = "time", "time_bnds"
 _TIMES_A_CHUNK = 1024
 _MEANING = "units", "cell_methods", "comment", "regridding", "_ARRAY_DIMENSIONS"
@@ -37,6 +39,8 @@ class ZarrStore:
     ) -> None:
         """`named` gives that name for the time at which a record begins."""
         self._path, self._rewound, self._named = folder / f"{input}.zarr", rewound, named
+        self._has_grid = False
+        """Whether the store is known to place all of this job's cells."""
 
     def names(self, first: str = "") -> list[str]:
         metadata = self._metadata()
@@ -57,19 +61,29 @@ class ZarrStore:
             self._refuse_other_meanings(old, new)
             if not old:  # Otherwise a store that is moved just now would be made anew in part.
                 make_folder(self._path)
+            retired = {} if self._has_grid else self._retired(source, old)
             for key, variable in source.variables.items():
-                is_new = any(
+                is_new = not self._has_grid or any(
                     old.get(f"{key}/{n}") != new[f"{key}/{n}"] for n in (".zarray", ".zattrs")
                 )
                 if is_new or "time" in variable.dimensions:
                     (self._path / key).mkdir(exist_ok=True)
-                    for file, content in self._chunks(variable, at):
+                    for file, content in self._chunks(variable, at, retired):
                         write_whole(file, content, 0o666)
         for key in _with_records(old) - _with_records(new):  # A rewind may have left these.
             for file in (self._path / key).glob(f"{at}.*"):
                 file.unlink()
         sync_folder(self._path)
         _commit(self._path, old | new, at + 1)
+        self._has_grid = True
+
+    def _retired(self, source: netCDF4.Dataset, old: _Metadata) -> _Cells:
+        """Cells that no rank tells of since the coast moved. Earlier records need their places."""
+        if "cell_area/.zarray" not in old:
+            return {}
+        area = source["cell_area"]
+        stored = _unpacked(self._path / area.name / _key([], area.ndim)).reshape(area.shape)
+        return {area.dimensions: (stored > 0) & ~(area[:] > 0)}
 
     def take_back(self, names: Sequence[str]) -> None:
         """They are the last ones."""
@@ -108,29 +122,35 @@ class ZarrStore:
         fields = (
             v for n, v in source.variables.items() if "time" in v.dimensions and n not in _TIMES
         )
-        chunks = (chunk for variable in fields for chunk in self._chunks(variable, at))
+        chunks = (chunk for variable in fields for chunk in self._chunks(variable, at, {}))
         return all(file.exists() and file.read_bytes() == content for file, content in chunks)
 
-    def _chunks(self, variable: "netCDF4.Variable[Any]", at: int) -> Iterator[tuple[Path, bytes]]:
+    def _chunks(
+        self, variable: "netCDF4.Variable[Any]", at: int, retired: _Cells
+    ) -> Iterator[tuple[Path, bytes]]:
         """Of a fixed variable, or of the record `at`."""
         folder, shape = self._path / variable.name, _chunk_shape(variable)
         if variable.name in _TIMES:
             number, place = divmod(at, _TIMES_A_CHUNK)
             file = folder / _key([number], len(shape))
-            values = _times_in(file).reshape(shape) if place else np.zeros(shape)
+            values = _unpacked(file).reshape(shape) if place else np.zeros(shape)
             values[place] = variable[0]
             yield file, _packed(values)
         elif "time" in variable.dimensions:
             for level in np.ndindex(variable.shape[1:-2]):
                 yield folder / _key([at, *level], len(shape)), _packed(variable[(0, *level)])
         else:
-            yield folder / _key([], len(shape)), _packed(variable[:])
+            file, values = folder / _key([], len(shape)), variable[:]
+            for dimensions, cells in retired.items():
+                if variable.dimensions[: cells.ndim] == dimensions and file.exists():
+                    values[cells] = _unpacked(file).reshape(shape)[cells]
+            yield file, _packed(values)
 
     def _times(self, metadata: _Metadata, key: str) -> NDArray[Any]:
         count, *rest = metadata.get(f"{key}/.zarray", {}).get("shape", [0])
         numbers = range(-(-count // _TIMES_A_CHUNK))
         files = (self._path / key / _key([number], 1 + len(rest)) for number in numbers)
-        return np.concatenate([np.empty(0), *map(_times_in, files)]).reshape(-1, *rest)[:count]
+        return np.concatenate([np.empty(0), *map(_unpacked, files)]).reshape(-1, *rest)[:count]
 
     def _metadata(self) -> _Metadata:
         """Empty for a store with no records."""
@@ -185,7 +205,7 @@ def _key(numbers: list[int], dimensions: int) -> str:
     return ".".join(map(str, numbers + [0] * (dimensions - len(numbers))))
 
 
-def _times_in(chunk: Path) -> NDArray[Any]:
+def _unpacked(chunk: Path) -> NDArray[Any]:
     shuffled = np.frombuffer(zlib.decompress(chunk.read_bytes()), np.uint8)
     return shuffled.reshape(8, -1).T.copy().view("<f8").ravel()
 

@@ -107,7 +107,7 @@ class Retiming:
             if new.reduced:
                 origin = next((t for t, puts in unread.items() if puts[1] < last + period), None)
                 begin = unput if origin is None else unread.pop(origin)[0]
-                if origin is None or old.stands_for(begin, begin)[0] != new.stands_for(*window)[0]:
+                if origin is None or not _begin_alike(old, begin, new, first):
                     first = min(round_up(period, begin), unput if origin is None else last)
                 saved = _Saved(origin, (first, last))
                 is_sound = first <= last and (origin is None or first < unput)
@@ -142,3 +142,9 @@ class Retiming:
             )
         answer = "Its `initial` file answers them" if new.input.initial else "They are not due"
         self.gaps.append(f"N{gap[1:]}. {answer}.")
+
+
+def _begin_alike(old: Coupling, put: int, new: Coupling, other: int) -> bool:
+    """Whether each put ends its period, and those begin together. Any other begins at its time."""
+    begins = old.stands_for(put, put)[0], new.stands_for(other, other)[0]
+    return begins[0] == begins[1] < min(put, other)
