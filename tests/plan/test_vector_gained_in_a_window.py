@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gridlink.config.coupling import couplings
-from gridlink.config.edits import with_settings
+from gridlink.config.late_declarations import with_gains
 from gridlink.config.runfile import parse
 from gridlink.plan.carryover import Cut, cut_total
 from gridlink.plan.pieces import fold
@@ -26,7 +26,7 @@ def piece(u, v):
 
 
 def test_each_keeps_all_its_valid_puts():
-    gained = with_settings(parse(RUN), parse(RUN.replace('"mean"', '"mean", vectors = ["u", "v"]')))
+    gained = with_gains(parse(RUN), parse(RUN.replace('"mean"', '"mean", vectors = ["u", "v"]')))
     before, after = (couplings(run.components)["air.i"] for run in (parse(RUN), gained))
     pieces = [piece(None, 2.0), piece(2.0, 4.0), piece(3.0, None)]
     total = fold(after, fold(before, None, pieces[:2]), pieces[2:])
@@ -34,7 +34,7 @@ def test_each_keeps_all_its_valid_puts():
 
 
 def couplings_of_a_gain():
-    gained = with_settings(parse(RUN), parse(RUN.replace('"mean"', '"mean", vectors = ["u", "v"]')))
+    gained = with_gains(parse(RUN), parse(RUN.replace('"mean"', '"mean", vectors = ["u", "v"]')))
     return [couplings(run.components)["air.i"] for run in (parse(RUN), gained)]
 
 
