@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cache, partial
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -124,24 +124,16 @@ class ForcingData:
             groups[key] += vectors_in_expressions(run, component, key, partial(is_component, key))
         with handle.reading_grids():
             made, regions = _grids(spec, forcing, files, groups, region, masking)
-        grids = dict(handle.kept_grids(component, rank, made))
-        earlier = {name for name, grid in made.items() if grids[name] is not grid}
-        for name in {output.grid for output in spec.outputs.values()} - {SCALARS}:
-            # Or `join` might fall back on the file's own mask, and hide other records' values.
-            grids[name].read_from = None
-        cells = {}
-        for name, grid in grids.items():
-            count = len(regions[name]) if name in regions else grid.size
-            own = np.arange(count * rank // spec.ranks, count * (rank + 1) // spec.ranks)
-            cells[name] = regions[name][own] if name in regions else own
+        kept = cache(partial(handle.kept_grids, component, rank, made))
+        as_read = kept() if handle.has_unchecked_grids else made  # Bad files need no broker.
         checks = {
-            name: (NoGrid if name == SCALARS else GridCheck)(grids[name])
+            name: (NoGrid if name == SCALARS else GridCheck)(as_read[name])
             for name in {output.grid for output in spec.outputs.values()}
         }
         records = {}
         for key, output in spec.outputs.items():
             # The files must lie as their grid was read.
-            is_unchecked = output.grid in earlier and handle.has_unchecked_grids
+            is_unchecked = as_read[output.grid] is not made[output.grid]
             with UNCHECKED.applied() if is_unchecked else nullcontext():
                 records[key] = _records(
                     run, output, vectors[key], forcing, files, checks[output.grid]
@@ -156,6 +148,16 @@ class ForcingData:
             found for fields in records.values() for found in fields.values() if found[0].calendar
         ]
         origin = 0 if run.start else _origin(dated, forcing.origin)
+        grids = dict(kept())
+        earlier = {name for name, grid in made.items() if grids[name] is not grid}
+        for name in {output.grid for output in spec.outputs.values()} - {SCALARS}:
+            # Or `join` might fall back on the file's own mask, and hide other records' values.
+            grids[name].read_from = None
+        cells = {}
+        for name, grid in grids.items():
+            count = len(regions[name]) if name in regions else grid.size
+            own = np.arange(count * rank // spec.ranks, count * (rank + 1) // spec.ranks)
+            cells[name] = regions[name][own] if name in regions else own
         series = {
             key: {
                 name: Series(
