@@ -34,7 +34,7 @@ from tests.fuzz.mutations import spoil_bytes
 from tests.plan.exchange import bits
 from tests.runs import stored
 from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, pair, values
-from tests.runs.test_stored_run import store
+from tests.runs.test_stored_run import TEXT, store
 
 RUN_FILE = """\
 [run]
@@ -273,7 +273,7 @@ def heirs(folder):
     """A run that is carried over to other cells, and what gives a new rank its carryover."""
     run = RunFolder(_stored_run(folder))
     run.create(run.manifest())
-    spec = run.manifest().run
+    spec = parse(TEXT.replace("checkpoint_every", 'replay = "keep-first"\ncheckpoint_every'))
     carry_over(spec, run, new_cells=True)
     for copy in run.inheritance_dir.glob("*/*.copy"):  # Or any damage would be passed over.
         copy.unlink()

@@ -299,7 +299,7 @@ def test_senseless_heritages_harm_no_other_rank(story, seed, monkeypatch):  # no
     dice, live = random.Random(seed), Bystanders(story, heirs=40)
     (live.run.folder.inheritance_dir / "heir").mkdir(parents=True)
 
-    def inherit(place, run, component, rank, registration, history):
+    def inherit(place, run, component, rank, registration, history, grids):
         piece = memoryview(dice.randbytes(96))
         feeds = {"stray.heirs": KeptFeed(0, {0: piece}, {40: piece}, {60: piece})}
         standing = RankPosition({"sea": (0, 10, 20)}, 0, 40, False, False)

@@ -115,7 +115,7 @@ def store(archive):
         job(under(run, EDITED), EDIT_AT, STOP_AT)
         if "carried" in str(archive):
             under(run, CARRIED).down()
-        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "inheritance"))
+        stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "inheritance", "before-edit-*"))
 
 
 @pytest.fixture(
