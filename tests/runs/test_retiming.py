@@ -56,6 +56,7 @@ SAME_OUTPUT = {
         MEAN | {"every": 100},
         [(100, 50, 100, 75)],
     ),
+    "nothing_saved": (MEAN | {"every": 10}, MEAN | {"every": 100}, [(100, 60, 100, 80)]),
     "lag_gained": (
         MEAN | {"every": 100},
         MEAN | {"lag": 10, "every": 100},

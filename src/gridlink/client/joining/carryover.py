@@ -180,7 +180,7 @@ class _Heir:
             was, wanted, origins = self._were[key], outline.feeds[key], carried.origins or {}
             cutter = _FeedCutter(was, wired[key], self.registration, origins.get(key))
             stream.feeds[key] = feed = cutter.cut(wanted, [(s.feeds[key], r) for s, r in sources])
-            if origins.get(key):
+            if key in origins:
                 feed.cuts = {outline.next: msgspec.structs.replace(feed)}
             unput = max(outline.next, carried.furthest.get(name, 0))
             feed.paired_from = wanted.paired_from | gained_pairs(was, wired[key], unput)

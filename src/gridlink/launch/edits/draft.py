@@ -55,7 +55,7 @@ class Edit:
         self._feeds = {
             key: self._kept(old, wired[key])
             for key, old in level.inputs.items()
-            if key in wired and self._retiming.origins.get(key, True)
+            if key in wired and (self._retiming.origins.get(key, True) or wired[key].input.windows)
         }
         self.run = with_inputs(
             self._retiming.run, lambda c, name, read: self._with_seams(wired[f"{c}.{name}"], read)
