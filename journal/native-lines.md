@@ -60,6 +60,23 @@ So that went, with the lending of sockets for one body: 470 lines of C, for 110 
 
 Only TLS lost, since its threads now gave up the GIL twice for each 512 KiB. With stretches of 4 MiB it took 55.2, 47.8 and 48.2, in a later sitting.
 
+## What might have got worse
+
+The commit before the lines, against one with all five parts of the step. Each failover run lost a broker and then its partner, at half size.
+
+| | Before | After |
+| --- | --- | --- |
+| Stall when a broker is killed, s | 0.34, 0.28, 0.17 | 0.25, 0.30, 0.20 |
+| Then its partner | 0.16, 0.17, 0.14 | 0.22, 0.20, 0.12 |
+| `small` | 8.6, 8.9, 9.1 | 4.6, 4.5, 4.3 |
+| `small`, `durability = "disk"` | 35.5, 40.8, 39.7 | 33.5, 34.9, 34.1 |
+| `fat`, `durability = "disk"` | 145, 231, 237 | 185, 215, 227 |
+| `fat`, TLS | 68.3, 76.3, 83.1 | 50.9, 50.2, 49.7 |
+| `small`, TLS | 24.2, 26.5, 26.5 | 27.2, 27.9, 26.5 |
+
+Python still served every call under TLS, at six times the plain time. So lines now read and write through the TLS session, for 30 lines of C. In `small` on a busy host, that took the brokers'
+processor time for a step from 56 and 50 ms to 25 and 26. Its wall time on a quiet host was not measured.
+
 ## A patient writer: not kept
 
 With 977 ranks on 32 cores, a write held 1.7 digests. So the writer was made to wait for the step's other ranks, for a bounded time

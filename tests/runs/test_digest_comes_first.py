@@ -113,7 +113,8 @@ def test_a_put_returns_only_once_each_disk_has_its_digest(begin, monkeypatch, by
         began = time.monotonic()
 
 
-def test_native_threads_answer_usual_puts_and_again_after_a_failover(story, monkeypatch):
+@pytest.mark.parametrize("network", ["", "network.tls = true\n"], ids=["plain", "TLS"])
+def test_native_threads_answer_usual_puts_and_again_after_a_failover(story, monkeypatch, network):
     """They go through several files, and both disks then have every digest."""
     native, real, times = [], Offers.stored, count(0, 10)
 
@@ -122,7 +123,7 @@ def test_native_threads_answer_usual_puts_and_again_after_a_failover(story, monk
         real(offers, put, answer)
 
     monkeypatch.setattr(Offers, "stored", stored)
-    run = story(pair(), brokers=4)
+    run = story(network + pair(), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     for kills in (True, False):
         native.clear()

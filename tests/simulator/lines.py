@@ -79,7 +79,7 @@ class LineThread:
         found = self._passed.popleft()
         if not self._peer.closed:
             self._peer.deliver(*found)
-            self.line.native.handled()
+            self.line.native.handled += 1
 
 
 class WriterThread:

@@ -93,7 +93,7 @@ def test_any_other_frame_is_passed_and_no_call_overtakes_it(call):
     assert holder.call(call) == holder.call(put(10)) == []
     holder.await_bell()
     assert [message for message, _ in holder.passed] == [call, put(10)]
-    holder.line.native.handled(), holder.line.native.handled()
+    holder.line.native.handled += 2
     assert holder.call(put(10)) == [m.Stored(7)]
 
 
@@ -154,8 +154,8 @@ def test_a_writer_s_thread_serves_a_socket_and_a_file(tmp_path, fault):
     writer, (ours, theirs) = holder.writer, socket.socketpair()
     path.touch()
     with ours, theirs, path.open("rb" if fault == errno.EBADF else "wb") as file:
-        holder.line.native.connect(ours.fileno(), writer.open())
         writer.resume(file.fileno(), bytes(path), 1 << 20)
+        holder.line.native.connect(ours.fileno(), writer.epoll)
         if fault == errno.ENOENT:
             path.rename(tmp_path / "moved"), path.touch()
         (thread := threading.Thread(target=writer.run, daemon=True)).start()

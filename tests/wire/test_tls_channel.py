@@ -4,6 +4,7 @@ import select
 import signal
 import socket
 import ssl
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
@@ -12,11 +13,13 @@ import pytest
 
 from gridlink.errors import ConfigError
 from gridlink.wire import messages as m
+from gridlink.wire._lines import serve
 from gridlink.wire.body import Body
 from gridlink.wire.certificate import derive
 from gridlink.wire.channel import Channel, Refused
+from gridlink.wire.lines import Lines
 from gridlink.wire.tls import Tls
-from tests.harness import PATIENCE
+from tests.harness import PATIENCE, wait_until
 
 TOKEN = "the token of these tests"
 HELLO = m.Hello(m.PROTOCOL, TOKEN, "")
@@ -66,6 +69,31 @@ def greeted(ends, tls):
     assert deliver(caller, callee, 1) == [(m.Ping(), None)]
     assert callee.gate is None
     return caller, callee
+
+
+def test_a_line_takes_over_a_session_and_leaves_nothing_in_it(ends, key):
+    """Each frame is awaited before the next is sent, so none can be pushed through by another."""
+    caller, callee = greeted(ends, Tls(key()))
+    lines, passed, readable = Lines(), [], select.epoll()
+    line = lines.open(
+        None, passed.append, None, callee.number, readable.fileno(), *callee.ciphers()
+    )
+    threading.Thread(target=serve, args=[readable], daemon=True).start()
+    try:
+        for size in [0, 16_384, *range(131_030, 131_050), *range(524_245, 524_260), 1_000_001]:
+            caller.queue(m.Okay(1), body := Body.of(np.random.default_rng(size).bytes(size)))
+            while not caller.flush():
+                assert select.select([], [caller.sock], [], PATIENCE)[1]
+            wait_until(lambda: lines.take_in() or passed)
+            assert np.array_equal(passed.pop()[1].data, body.data)
+        callee.queue(m.Okay(2)), line.native.send(callee.unsent.pop())
+        assert wait_until(caller.receive) == [(m.Okay(2), None)]
+        caller.sock.send(bytes(100))
+        wait_until(lambda: lines.take_in() or line.ended)
+        assert [type(found) for found in passed] == [Refused]
+    finally:
+        callee.sock.shutdown(socket.SHUT_RDWR)
+        wait_until(lambda: lines.take_in() or line.ended)
 
 
 def test_bodies_of_any_size_arrive_whole_and_in_order_both_ways(ends, key):

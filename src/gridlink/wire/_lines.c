@@ -14,6 +14,7 @@
 #include <sys/socket.h>
 
 #include "../regrid/digest.h"
+#include "cipher.h"
 #include "frame.h"
 
 typedef enum { GRANTED, PASSED, ENDED, WRITTEN } Kind;

@@ -2,6 +2,7 @@ from select import epoll
 from typing import NoReturn, Self
 
 from gridlink.regrid.blocks import Buffer
+from gridlink.wire._records import Records
 
 class Queue:
     """What the threads have done, in order."""
@@ -49,8 +50,9 @@ class Writer:
     def resume(self, descriptor: int, path: bytes, full_at: int, /) -> None:
         """At the start of another file."""
 
-    def open(self) -> int:
-        """Make ready for a thread. Gives the epoll of the lines that this is to read too."""
+    @property
+    def epoll(self) -> int:
+        """For the lines that its thread is to read too. It has one once it has been resumed."""
 
     def run(self) -> None: ...
     def wait(self) -> bool: ...
@@ -60,13 +62,16 @@ class Writer:
     def end(self, size: int, error: int, /) -> None: ...
 
 class Line:
+    handled: int
+    """Python counts here the passed frames that it has done with."""
+
     def __new__(cls, queue: Queue, number: int, writer: Writer = ..., /) -> Self: ...
     @property
     def error(self) -> int:
         """Why it has ended, as an `errno`."""
 
-    def connect(self, socket: int, epoll: int, /) -> None:
-        """The socket must stay open, and the line live, until the queue has its end."""
+    def connect(self, socket: int, epoll: int, records: Records = ..., /) -> None:
+        """The socket must stay open, and all these live, until the queue has its end."""
 
     def feed(self, received: bytes, /) -> bytes:
         """In place of a socket. Gives what it has sent since the last call."""
@@ -76,7 +81,5 @@ class Line:
         """As `Line.grant` in lines.py gives them. It replaces one with the same start."""
 
     def clear(self) -> None: ...
-    def handled(self) -> None:
-        """Python has done with a frame that was passed to it."""
 
 def serve(lines: epoll, /) -> NoReturn: ...

@@ -9,6 +9,8 @@
 #include <structmember.h>
 #include <sys/socket.h>
 
+#include "cipher.h"
+
 enum { WANT_READ = 2, RECORD = 16 << 10, STRIDE = 128 << 10 };
 enum { MOST_PARTS = 128, MOST_PAUSES = 16 };
 
@@ -21,7 +23,7 @@ static struct { /* in the order of `_FUNCTIONS` in tls.py */
 } openssl;
 
 typedef struct {
-    PyObject_HEAD
+    Cipher cipher;
     pthread_mutex_t turn; /* one thread may read while another writes, but OpenSSL allows only one */
     void *session, *incoming, *outgoing;
     int descriptor, patience;
@@ -144,9 +146,23 @@ static PyObject *records_write(Records *self, PyObject *list) {
     return Py_BuildValue("nnO", whole, begun, error ? Py_False : Py_True);
 }
 
+static ssize_t receive_for_line(Cipher *cipher, char *memory, size_t room, bool from_socket) {
+    Records *self = (Records *)cipher;
+    char fresh[STRIDE];
+    self->listening = from_socket;
+    Py_ssize_t got = fill(self, fresh, memory, room);
+    return got > 0 ? got : (errno = got ? EPROTO : self->failure ? self->failure : EAGAIN, -1);
+}
+
+static ssize_t send_for_line(Cipher *cipher, const char *bytes, size_t size) {
+    char spare[STRIDE];
+    struct iovec part = {(char *)bytes, size}, *next = &part;
+    return (errno = pour((Records *)cipher, spare, &next, &part + 1)) ? -1 : (ssize_t)size;
+}
+
 static int records_init(Records *self, PyObject *args, PyObject *keywords) {
     self->turn = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER;
-    self->drained = true;
+    self->drained = true, self->cipher.receive = receive_for_line, self->cipher.send = send_for_line;
     return PyArg_ParseTuple(args, "ikkk", &self->descriptor, &self->session, &self->incoming, &self->outgoing) - 1;
 }
 

@@ -153,6 +153,10 @@ class Channel:
         """Whether the socket's next bytes begin a frame, so that another reader could take over."""
         return not (self._held or self._partial)
 
+    def ciphers(self) -> list[Any]:
+        """What that reader must read and write through, if anything."""
+        return []
+
     def give_up_sending(self) -> None:
         """Nothing may follow half a frame. Reading finds the end, after the other's last words."""
         self.unsent.clear()

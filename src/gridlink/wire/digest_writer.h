@@ -110,14 +110,6 @@ static bool await_entries(Writer *self) {
     }
 }
 
-static PyObject *writer_open(Writer *self, PyObject *unused) {
-    if (self->epoll < 0) self->epoll = epoll_create1(EPOLL_CLOEXEC);
-    if (self->bell < 0) self->bell = eventfd(0, EFD_CLOEXEC);
-    bool failed = self->epoll < 0 || self->bell < 0 ||
-                  (epoll_ctl(self->epoll, EPOLL_CTL_ADD, self->bell, &(struct epoll_event){EPOLLIN | EPOLLET}) && errno != EEXIST);
-    return failed ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(self->epoll);
-}
-
 static PyObject *writer_run(Writer *self, PyObject *unused) {
     Py_BEGIN_ALLOW_THREADS
     for (size_t size; await_entries(self);) {
@@ -171,7 +163,12 @@ static PyObject *writer_resume(Writer *self, PyObject *args) {
     Log log = {0};
     const char *path;
     if (!PyArg_ParseTuple(args, "iyl", &log.file, &path, &log.full)) return NULL;
-    if (log.file >= 0 && (log.file = fcntl(log.file, F_DUPFD_CLOEXEC, 0)) < 0) return PyErr_SetFromErrno(PyExc_OSError);
+    if (log.file >= 0) { /* or else it is driven step by step, with no thread */
+        if (self->epoll < 0) self->epoll = epoll_create1(EPOLL_CLOEXEC);
+        if (self->bell < 0) self->bell = eventfd(0, EFD_CLOEXEC);
+        bool deaf = epoll_ctl(self->epoll, EPOLL_CTL_ADD, self->bell, &(struct epoll_event){EPOLLIN | EPOLLET}) && errno != EEXIST;
+        if (deaf || (log.file = fcntl(log.file, F_DUPFD_CLOEXEC, 0)) < 0) return PyErr_SetFromErrno(PyExc_OSError);
+    }
     strncpy(log.path, path, PATH_MAX - 1);
     lock(self->queue);
     int unused = self->next_log.file;
@@ -204,8 +201,7 @@ static void writer_free(Writer *self) {
 static PyTypeObject WriterType = {
     TYPE(Writer, writer_free),
     .tp_new = writer_new,
-    .tp_methods = (PyMethodDef[]){{"open", (PyCFunction)writer_open, METH_NOARGS},
-                                  {"run", (PyCFunction)writer_run, METH_NOARGS},
+    .tp_methods = (PyMethodDef[]){{"run", (PyCFunction)writer_run, METH_NOARGS},
                                   {"wait", (PyCFunction)writer_wait, METH_NOARGS},
                                   {"begin", (PyCFunction)writer_begin, METH_VARARGS},
                                   {"end", (PyCFunction)writer_end, METH_VARARGS},
@@ -213,7 +209,8 @@ static PyTypeObject WriterType = {
                                   {"pause", (PyCFunction)writer_pause, METH_O},
                                   {"resume", (PyCFunction)writer_resume, METH_VARARGS},
                                   {NULL}},
-    .tp_members = (PyMemberDef[]){{"number", T_LONG, offsetof(Writer, number), READONLY},
+    .tp_members = (PyMemberDef[]){{"epoll", T_INT, offsetof(Writer, epoll), READONLY},
+                                  {"number", T_LONG, offsetof(Writer, number), READONLY},
                                   {"begun", T_LONG, offsetof(Writer, begun), READONLY},
                                   {"written", T_LONG, offsetof(Writer, written), READONLY},
                                   {"began", T_DOUBLE, offsetof(Writer, began), READONLY},

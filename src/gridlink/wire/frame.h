@@ -12,10 +12,6 @@ typedef struct __attribute__((packed)) {
     char digest[DIGEST];
 } Header;
 
-static inline bool has_body(const Header *header) {
-    return header->size || memcmp(header->digest, (char[DIGEST]){0}, DIGEST);
-}
-
 /* On a real network a body comes in many parts, and waking for each costs more than reading it.
  * Before Linux 4.18, a socket that waits for more than its window would never be readable. */
 static inline void await_rest(int socket, size_t lacking, int *awaited) {

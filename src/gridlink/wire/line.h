@@ -1,15 +1,16 @@
 /* A rank's connection, which a thread reads for as long as it lasts. */
 
-enum { BOUNCE = 128 << 10, HUGE_BODY = 4 << 20, MOST_READS = 4, MOST_EVENTS = 64 };
+enum { BOUNCE = 128 << 10, HUGE_BODY = 4 << 20, TLS_RECORD = 16 << 10, MOST_READS = 4, MOST_EVENTS = 64 };
 enum { MOST_PIECES = 4, MOST_CALLS = 64 }; /* on one grant, before Python is woken: far must not be late to fold */
 
 struct Line {
     PyObject_HEAD
     Queue *queue;
     Writer *writer;
+    Cipher *cipher;
     long number;
     Bytes grants;
-    long unhandled; /* Frames that were passed to Python. No call may overtake those. */
+    long passed, handled; /* frames, to and by Python. No call may overtake one. */
     enum { HEADER, TEXT, BODY } part;
     char *place;
     size_t lacking;
@@ -28,7 +29,9 @@ struct Line {
 /* Only short messages go to a rank. If it has left so many unread that they do not fit, it attaches anew. */
 static void say(Line *self, const char *bytes, size_t size) {
     pthread_mutex_lock(&self->sending);
-    ssize_t sent = self->socket < 0 ? (ssize_t)size : send(self->socket, bytes, size, MSG_NOSIGNAL | MSG_DONTWAIT);
+    ssize_t sent = self->socket < 0 ? (ssize_t)size
+                   : self->cipher   ? self->cipher->send(self->cipher, bytes, size)
+                                    : send(self->socket, bytes, size, MSG_NOSIGNAL | MSG_DONTWAIT);
     if (sent < 0 && errno == ETIMEDOUT) self->error = errno;
     if (sent < (ssize_t)size) shutdown(self->socket, SHUT_WR);
     if (self->epoll < 0) append(&self->said, bytes, size);
@@ -42,7 +45,7 @@ static void unlock_line(Line *self, bool urgent) {
 }
 
 static Grant *find_grant(Line *self, Call *call) {
-    if (self->unhandled || (self->frame->body && self->queue->bytes > self->queue->room)) return NULL;
+    if (self->passed > self->handled || (self->frame->body && self->queue->bytes > self->queue->room)) return NULL;
     EACH_GRANT(grant, self) if (matches(grant, self->frame, call)) return grant;
     return NULL;
 }
@@ -72,7 +75,7 @@ static void land(Line *self) {
         if (answer.entry && answer.entry > writer->written) append(&writer->answers, &answer, sizeof answer), answer.size = 0;
     }
     push(queue, self->frame, grant ? GRANTED : PASSED, self->number);
-    self->unhandled += !grant, self->frame = NULL, self->entry = 0;
+    self->passed += !grant, self->frame = NULL, self->entry = 0;
     unlock_line(self, !grant || grant->untaken >= (grant->stride ? MOST_PIECES : MOST_CALLS));
     if (answer.size) say(self, answer.frame, answer.size);
 }
@@ -86,7 +89,7 @@ static int next_part(Line *self, size_t at_hand) {
         if (!(self->frame = malloc(sizeof(Event) + header->length))) return ENOMEM;
         *self->frame = (Event){.header = *header};
         self->part = TEXT, self->place = self->frame->text, self->lacking = header->length;
-    } else if (self->part == TEXT && has_body(header)) {
+    } else if (self->part == TEXT && (header->size || memcmp(header->digest, (char[DIGEST]){0}, DIGEST))) {
         char *body = self->frame->body = malloc(Py_MAX(header->size, 1));
         if (!body) return ENOMEM;
         if (header->size >= HUGE_BODY) madvise(body + -(uintptr_t)body % PAGE, header->size - PAGE, MADV_HUGEPAGE);
@@ -128,16 +131,18 @@ static void end_line(Line *self, int error) {
     unlock(queue, true);
 }
 
+/* epoll cannot see what waits in a cipher. So that is emptied, but for part of a record. */
 static void read_line(Line *self, char *bounce) {
     ssize_t count = BOUNCE;
     int error = 0;
-    for (int reads = 0; count == BOUNCE && !error && reads < MOST_READS; reads++) {
-        count = recv(self->socket, bounce, BOUNCE, MSG_DONTWAIT);
+    for (int reads = 0; count == BOUNCE && !error && (reads < MOST_READS || self->cipher); reads++) {
+        count = self->cipher ? self->cipher->receive(self->cipher, bounce, BOUNCE, reads < MOST_READS)
+                             : recv(self->socket, bounce, BOUNCE, MSG_DONTWAIT);
         error = count > 0 ? absorb(self, bounce, count) : count ? errno : ECONNRESET;
     }
     if (error && error != EAGAIN && error != EINTR) return end_line(self, error);
-    if (count < BOUNCE || self->part != BODY || self->lacking < (size_t)self->awaited)
-        await_rest(self->socket, self->part == BODY ? self->lacking : 0, &self->awaited);
+    size_t to_come = self->part == BODY ? self->lacking - Py_MIN(self->lacking, self->cipher ? TLS_RECORD : 0) : 0;
+    if (count < BOUNCE || to_come < (size_t)self->awaited) await_rest(self->socket, to_come, &self->awaited);
 }
 
 static void serve_ready(int epoll, bool waits) {
@@ -154,7 +159,7 @@ static PyObject *serve(PyObject *module, PyObject *lines) {
 }
 
 static PyObject *line_connect(Line *self, PyObject *args) {
-    if (!PyArg_ParseTuple(args, "ii", &self->socket, &self->epoll)) return NULL;
+    if (!PyArg_ParseTuple(args, "ii|O", &self->socket, &self->epoll, &self->cipher)) return NULL;
     lock(self->queue);
     int failed = epoll_ctl(self->epoll, EPOLL_CTL_ADD, self->socket, &(struct epoll_event){EPOLLIN, {self}});
     if (!failed && is_writers_own(self)) self->writer->lines++;
@@ -201,12 +206,6 @@ static PyObject *line_clear(Line *self, PyObject *unused) {
     return unlock(self->queue, false), Py_NewRef(Py_None);
 }
 
-static PyObject *line_handled(Line *self, PyObject *unused) {
-    lock(self->queue);
-    self->unhandled -= self->unhandled > 0;
-    return unlock(self->queue, false), Py_NewRef(Py_None);
-}
-
 static PyObject *line_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     PyObject *queue, *writer = NULL;
     long number;
@@ -240,7 +239,8 @@ static PyTypeObject LineType = {
                                   {"send", (PyCFunction)line_send, METH_O},
                                   {"allow", (PyCFunction)line_allow, METH_VARARGS},
                                   {"clear", (PyCFunction)line_clear, METH_NOARGS},
-                                  {"handled", (PyCFunction)line_handled, METH_NOARGS},
                                   {NULL}},
-    .tp_members = (PyMemberDef[]){{"error", T_INT, offsetof(Line, error), READONLY}, {NULL}},
+    .tp_members = (PyMemberDef[]){{"error", T_INT, offsetof(Line, error), READONLY},
+                                  {"handled", T_LONG, offsetof(Line, handled), 0},
+                                  {NULL}},
 };

@@ -123,8 +123,8 @@ class TlsChannel(Channel):
             self.must_answer = True
         return found
 
-    def is_between_frames(self) -> bool:
-        return False
+    def ciphers(self) -> list[Any]:
+        return [self._records]
 
     def close(self) -> None:
         self._records.descriptor = -1

@@ -86,9 +86,10 @@ class Connection:
             return None
         threads = self._owner.line_threads
         with suppress(OSError), self._sending:
-            if self._watched == EPOLLIN:  # or else half a frame may have been sent
-                epoll = threads.run(writer) if writer and to_writer else threads.reader()
-                self._line = threads.lines.open(taken, self._pass, writer, self._descriptor, epoll)
+            if self._watched == EPOLLIN and not self._shared:  # or a frame may be half done
+                epoll = writer.epoll if writer and to_writer else threads.reader()
+                connection = self._descriptor, epoll, *self._channel.ciphers()
+                self._line = threads.lines.open(taken, self._pass, writer, *connection)
                 self._poller.watch(self._descriptor, EPOLLONESHOT, False)
         return self._line
 
@@ -125,11 +126,11 @@ class Connection:
                 self._fail(found)
             else:
                 (message, body), line = found, self._line
-                if body is not None and self._poller.threads and not self._shared:
+                if body is not None and self._poller.threads and not (self._shared or line):
                     self._share_if_bulky(message, body)
                 self._owner.redeliver(self, message, body)
                 if line:
-                    line.native.handled()
+                    line.native.handled += 1
             if received and monotonic() > until:
                 if not self._deferred:
                     self._deferred = True

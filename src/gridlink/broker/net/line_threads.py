@@ -16,7 +16,7 @@ class LineThreads:
         bell = os.eventfd(0, os.EFD_CLOEXEC)
         self.lines = Lines(bell)
         self._readers, self._lent = [epoll() for _ in range(max(1, poller.threads))], 0
-        self._writers: dict[Writer, int] = {}
+        self._writers: set[Writer] = set()
         poller.begin_turn.append(self.lines.take_in)
         poller.add_bell(bell)
 
@@ -28,17 +28,14 @@ class LineThreads:
         self._lent += 1
         return lines.fileno()
 
-    def run(self, writer: Writer) -> int:
-        """Gives the epoll for the lines that the writer reads itself."""
-        if (lines := self._writers.get(writer)) is None:
-            lines = writer.open()
+    def run(self, writer: Writer) -> None:
+        if writer not in self._writers:
             _start("digests", self._write, Writer.run, writer)
-            self._writers[writer] = lines
-        return lines
+            self._writers.add(writer)
 
     def _write(self, run: Callable[[Writer], None], writer: Writer) -> None:
         run(writer)
-        self._writers.pop(writer, None)
+        self._writers.discard(writer)
 
 
 def _start(name: str, run: Callable[..., None], *arguments: object) -> None:

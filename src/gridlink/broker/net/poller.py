@@ -6,7 +6,7 @@ connection, and takes another turn for what the messages made due. So bytes are 
 several cores at once, and the logic needs no locks.
 
 The main thread keeps the timers, and serves every socket that is not shared. It leaves pieces and
-bundles to native threads. Under TLS it cannot, so their sockets are shared among other threads.
+bundles to native threads. Under TLS, bundles' sockets are shared among other threads instead.
 """
 
 import heapq

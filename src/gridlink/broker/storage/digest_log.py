@@ -264,8 +264,8 @@ class DigestLog:
         self._append(anew=True)
         self._first_entry = self._awaited
         try:
-            self._env.run_writer(writer)
             writer.resume(*self._disk.synced(self._shard, made), full_at)
+            self._env.run_writer(writer)
         except OSError as error:  # The process is at a limit.
             self._give_up(error)
 
