@@ -8,7 +8,7 @@ import weakref
 import numpy as np
 import pytest
 
-from gridlink.client.frame_pool import FramePool
+from gridlink.client.frame_pool import FramePool, _PoolOver
 from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.config.spec import FieldSpec
 from gridlink.errors import UsageError
@@ -19,12 +19,14 @@ FIELDS = {"b": FieldSpec(dtype="float32"), "a": FieldSpec(), "c": FieldSpec(leve
 CELLS = np.arange(15).reshape(3, 5)
 
 
-@pytest.fixture
-def get():
+@pytest.fixture(params=["copied", "in place"])
+def get(request):
     """Gets a frame of fields that equal `value`, with cell 0 masked and cell 1 of "a" invalid."""
     coupling, grid = couple(FIELDS, delivery="direct"), globe(5, 3, CELLS > 0)
     exchange = Exchange(coupling, grid, grid, None, [CELLS])
     packer = Packer(coupling, exchange.schedules["s0"].parts[0].lanes[0])
+
+    forms = OutForms(coupling, {"": CELLS.shape})
 
     def get(value, out=None):
         flat = np.full(15, float(value))
@@ -34,9 +36,10 @@ def get():
             "c": np.stack([flat] * 2),
         }
         packet = packer.pack({0: exchange.piece(0, put)}).copy()
-        arrays = OutArrays({} if out is None else out, OutForms(coupling, {"": CELLS.shape}))
-        frame = exchange.assemblers[0].frame(0, "packets", [packet])
-        if out is not None:
+        arrays = OutArrays({} if out is None else out, forms)
+        into = arrays.contiguous if out and request.param == "in place" else None
+        frame = exchange.assemblers[0].frame(0, "packets", [packet], into)
+        if out is not None and not into:
             arrays.check(frame), arrays.fill(frame)
         packet[:] = 0
         return frame
@@ -145,12 +148,30 @@ def test_the_memory_of_a_dropped_frame_is_used_again(get):
 def test_gets_with_out_make_no_new_buffers_and_leave_a_kept_frames_mask_alone(get, monkeypatch):
     out = {name: np.zeros_like(field.data) for name, field in get(0).items()}
     frames = [get(1, out), get(2, out)]
-    monkeypatch.delattr(FramePool, "_fields_over")
+    for kind in (FramePool, _PoolOver):
+        monkeypatch.delattr(kind, "_fields_over")
     for step in range(3, 9):
         frames.pop(0)
         frames[0]["a"].mask[:] = True
         frames.append(get(step, out))
         assert [frame["a"].count() for frame in frames] == [0, 13]
+
+
+def test_each_get_fills_the_arrays_that_it_is_given_and_checks_any_that_have_changed(get):
+    levels = np.zeros((3, 3, 5))
+    for step in range(1, 7):
+        get(step, {"a": levels[step % 3]})
+    assert levels[:, -1, -1].tolist() == [6, 4, 5]
+    (frozen := levels[0]).flags.writeable = False
+    for unfit in {"a": frozen}, {"a": levels[0].view(np.int64)}, {"b": levels[0]}:
+        with pytest.raises(UsageError, match="must be a writable"):
+            get(7, unfit)
+
+
+@pytest.mark.parametrize("cells", [(), (0,), (0, 3)])
+def test_a_rank_of_one_cell_or_none_may_give_its_arrays(cells):
+    fields = FramePool(FIELDS, cells, FIELDS).over({"a": np.zeros(cells)}).take().fields
+    assert [field.shape for field in fields.values()] == [cells, cells, (2, *cells)]
 
 
 def test_a_frame_can_be_copied_and_pickled_in_the_inputs_order(get):

@@ -15,7 +15,16 @@ from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
 from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Geometry, Scenario, component
-from tests.simulator.scripting import AIR, OCEAN, after, expect, holding, one_way, play
+from tests.simulator.scripting import (
+    AIR,
+    OCEAN,
+    after,
+    expect,
+    holding,
+    one_way,
+    play,
+    waiting_in_mpi,
+)
 from tests.simulator.world import World
 
 STEP, STEPS, RANKS = 2.0, 12, 3
@@ -72,7 +81,7 @@ def test_a_usual_step_logs_nothing_but_receipts(in_step):
     assert counts[m.Bundle] == 2 * len(STEADY)
     assert counts[m.ConfirmLife] == puts and counts[m.LogEntry] == counts[m.Receipts]
     assert counts[m.Receipts] <= 2 * 2 * len(STEADY)  # A tick may fall among a shard's gets.
-    assert not any(counts[kind] for kind in (m.Get, m.ReadDone, m.RequestCredit))
+    assert not any(counts[kind] for kind in (m.Get, m.ReadDone, m.RequestCredit, m.Timed))
 
 
 @pytest.mark.parametrize("delivery", ["bundled", "direct"])
@@ -162,3 +171,27 @@ def test_a_lane_that_comes_during_a_put_has_its_packet_and_no_other_goes_twice()
     play(one_way(air={"ranks": 2, "produces": False}), story)
     assert sent[AIR, 4] and sent[("air", 1), 4] and not sent[("air", 1), 3]
     assert set(sent.values()) == {1}
+
+
+@pytest.mark.parametrize(
+    ("fault", "holder", "within"),
+    [("destroy", "far", 2), ("destroy", "near", 2), ("freeze", "far", 4), ("freeze", "near", 12)],
+)
+def test_a_progress_thread_dozes_and_still_follows_a_failover(fault, holder, within):
+    def story(world):
+        with waiting_in_mpi(world, AIR, "get", 3) as waiting:
+            expect(lambda: waiting)
+            link, rounds = world.ranks[AIR].link, []
+            sleep(6)
+            link._progress._idle = lambda: rounds.append(world.clock.now)
+            expect(lambda: len(rounds) == 2)
+            assert rounds[1] - rounds[0] > 5
+            name = getattr(world.placements()["b4"], holder).name
+            if fault == "destroy":
+                faults.destroy_broker(world, name)
+            else:
+                faults.pause(world, world.brokers[name], 20)
+            expect(lambda: link._session.attachment > 1 and link._session.attached, within)
+
+    air = {"delivery": "bundled", "max_behind": 20}
+    play(one_way(air=air, run={"lost": 60.0}, hiccups=0), story)
