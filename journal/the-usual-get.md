@@ -39,14 +39,23 @@ A get that raises must leave `out` unchanged, but near may reuse a bundle while 
 | Copy the rows first | No. That is the same copy |
 | **The rank pins the read, and near spares its bundles** | Built, and in `board.m`. Masked and strided arrays, merges and budgets still take one copy |
 
-That alone left `out=` 11% slower than a plain get. The rest was not the copy, but the making of the frame's masked arrays over the model's.
-They are now used again while `out` stays the same.
+That left `out=` 11% slower than a plain get. The rest was not the copy, but the making of the frame's masked arrays over the model's.
+Using them again ([frames-over-out.patch](paths/frames-over-out.patch)) cut the ranks' extra user time from 13–24% to 2–9%, on a busy host. But their views kept
+the model's arrays alive, so `resize` and `mmap.close` failed. It was taken out. They are made only if the frame is looked at.
 
 ## What each change gains
 
 Times are in ms, on 32 cores. Each pair of commits took turns, three times.
 
-FIGURES
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| The prepared get and put | Whole job, 977 ranks | 105.1, 93.2, 100.7 | 92.0, 89.8, 90.3 |
+| | Its ranks' processor time | 1524, 1396, 1441 | 1295, 1268, 1270 |
+| | `blocks`, p50 | 58.5, 56.7, 56.5 | 53.6, 53.2, 53.5 |
+| | `blocks --out` | 74.1, 72.0, 72.3 | 60.3, 59.3, 57.2 |
+| | `small` | 4.55, 4.57, 4.64 | 4.48, 4.36, 4.35 |
+| | `small --out` | 5.54, 5.29, 5.16 | 4.72, 4.69, 4.69 |
+| Bundles for all, in place of packets | Whole job, 977 ranks | 285.4, 110.9, 124.3 | 88.3, 94.7, 105.2 |
 
 Bundles for all were also timed where ranks have their own cores, and lose there: `small` takes 13.1–21.0 against 4.5–5.6, and the job of 29 ranks 44–46
 against 32–57. So only a shard with more ranks than cores now prefers them. That host was disturbed.

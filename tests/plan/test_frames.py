@@ -8,7 +8,7 @@ import weakref
 import numpy as np
 import pytest
 
-from gridlink.client.frame_pool import FramePool, _PoolOver
+from gridlink.client.frame_pool import FramePool
 from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.config.spec import FieldSpec
 from gridlink.errors import UsageError
@@ -39,7 +39,9 @@ def get(request):
         arrays = OutArrays({} if out is None else out, forms)
         into = arrays.contiguous if out and request.param == "in place" else None
         frame = exchange.assemblers[0].frame(0, "packets", [packet], into)
-        if out is not None and not into:
+        if into:
+            frame._out = into
+        elif out is not None:
             arrays.check(frame), arrays.fill(frame)
         packet[:] = 0
         return frame
@@ -148,8 +150,7 @@ def test_the_memory_of_a_dropped_frame_is_used_again(get):
 def test_gets_with_out_make_no_new_buffers_and_leave_a_kept_frames_mask_alone(get, monkeypatch):
     out = {name: np.zeros_like(field.data) for name, field in get(0).items()}
     frames = [get(1, out), get(2, out)]
-    for kind in (FramePool, _PoolOver):
-        monkeypatch.delattr(kind, "_fields_over")
+    monkeypatch.delattr(FramePool, "_fields_over")
     for step in range(3, 9):
         frames.pop(0)
         frames[0]["a"].mask[:] = True
@@ -166,12 +167,6 @@ def test_each_get_fills_the_arrays_that_it_is_given_and_checks_any_that_have_cha
     for unfit in {"a": frozen}, {"a": levels[0].view(np.int64)}, {"b": levels[0]}:
         with pytest.raises(UsageError, match="must be a writable"):
             get(7, unfit)
-
-
-@pytest.mark.parametrize("cells", [(), (0,), (0, 3)])
-def test_a_rank_of_one_cell_or_none_may_give_its_arrays(cells):
-    fields = FramePool(FIELDS, cells, FIELDS).over({"a": np.zeros(cells)}).take().fields
-    assert [field.shape for field in fields.values()] == [cells, cells, (2, *cells)]
 
 
 def test_a_frame_can_be_copied_and_pickled_in_the_inputs_order(get):

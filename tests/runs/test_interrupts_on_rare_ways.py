@@ -49,7 +49,9 @@ def test_no_put_swallows_a_handlers_error(story, alarm, place):
     ocean, air = run.link("ocean"), run.link("air")
     with ocean._lock:  # Or the progress thread might go there first.
         assert broken_off(("Output.begin", "call"), KeyboardInterrupt(), put, ocean, 0)
+        ocean._poller.hang_up()  # So the next put has to dial its brokers.
         for t in count(0, 10):
+            assert t < 10_000, "no put came to the place"
             step = "out", t, {"x": values(t)}, False
             if broken_off(PLACES[place], ALARMS[alarm](), ocean.put, *step):
                 break

@@ -63,6 +63,11 @@ class FrameBuffer:
         self.made = 0
         """The fingerprint of the fields when they were new."""
 
+    def clear(self) -> bool:
+        """Lets go of the fields. True if nothing then refers to their memory."""
+        self.fields, self.made = {}, 0
+        return is_unused(self.memory, 0, own_views=1)
+
 
 class _Run(NamedTuple):
     """Neighbouring fields of one dtype and shape, and where they lie in a buffer."""
@@ -92,13 +97,6 @@ class FramePool:
             values += math.prod(shape) * kind.itemsize
             flags += math.prod(shape)
         self._sizes = values, flags
-        self._over: tuple[object, FramePool] | None = None
-
-    def over(self, arrays: Mapping[str, NDArray[Any]]) -> "FramePool":
-        """A pool in which these fields have their values in the model's contiguous arrays."""
-        if self._over is None or self._over[0] is not arrays:
-            self._over = arrays, _PoolOver(self, arrays)
-        return self._over[1]
 
     def take(self) -> FrameBuffer:
         """A buffer that nobody else can see, with arrays that are as good as new."""
@@ -106,58 +104,25 @@ class FramePool:
             found = fingerprint(buffer.fields)
             if found and found == buffer.made:
                 return buffer
-            if found and self._clear(buffer):
+            if found and buffer.clear():
                 break
         else:
             buffer = self._new_buffer()
             self._spares = [*self._spares[1 - _SPARES :], buffer]
-        buffer.fields = self._fields_over(buffer)
+        buffer.fields = self._fields_over(buffer.memory[0])
         buffer.made = fingerprint(buffer.fields)
         return buffer
-
-    def _clear(self, buffer: FrameBuffer) -> bool:
-        """Lets go of its fields. True if nothing then refers to their memory."""
-        buffer.fields, buffer.made = {}, 0
-        return is_unused(buffer.memory, 0, own_views=1)
 
     def _new_buffer(self) -> FrameBuffer:
         memory = np.empty(sum(self._sizes), BYTE)
         return FrameBuffer([memory], memory[self._sizes[0] :])
 
-    def _fields_over(self, buffer: FrameBuffer) -> dict[str, Field]:
-        fields, memory = self._no_fields.copy(), buffer.memory[0]
+    def _fields_over(self, memory: Buffer) -> dict[str, Field]:
+        fields = self._no_fields.copy()
         for names, shape, dtype, values_at, missing_at in self._runs:
             values: Any = _Bare(shape, dtype, memory, values_at)
             missing: Any = np.ndarray(shape, bool, memory, self._sizes[0] + missing_at)
             if len(shape) == 1:  # Scalars, which iteration would copy.
                 values, missing = ([a[k, ...] for k in range(len(a))] for a in (values, missing))
             fields.update(zip(names, map(_masked, values, missing), strict=False))
-        return fields
-
-
-class _PoolOver(FramePool):
-    def __init__(self, pool: FramePool, arrays: Mapping[str, NDArray[Any]]) -> None:
-        self._no_fields, self._runs, self._sizes = pool._no_fields, pool._runs, pool._sizes
-        self._arrays, self._spares = arrays, []
-
-    def _clear(self, buffer: FrameBuffer) -> bool:
-        self._spares = [each for each in self._spares if each is not buffer]
-        return False
-
-    def _new_buffer(self) -> FrameBuffer:
-        memory = [
-            self._arrays[name] if name in self._arrays else np.empty(run.shape[1:], run.dtype)
-            for run in self._runs
-            for name in run.names
-        ]
-        return FrameBuffer(memory, np.empty(self._sizes[1], BYTE))
-
-    def _fields_over(self, buffer: FrameBuffer) -> dict[str, Field]:
-        fields, at = self._no_fields.copy(), 0
-        names = (name for run in self._runs for name in run.names)
-        for name, array in zip(names, buffer.memory, strict=True):
-            # Behind a memoryview, the model's own references leave the fingerprint as it is.
-            values = np.asarray(array.data) if name in self._arrays else array
-            missing: Any = np.ndarray(array.shape, bool, buffer.flags, at)
-            fields[name], at = _masked(values.view(_Bare), missing), at + array.size
         return fields

@@ -136,7 +136,7 @@ class UsualGet:
             self._tell_far(time)
             if frame is None:
                 frame = self._assembler.frame(time, self._layout, rows, into)
-                frame._tile, frame._renamed = self._labels
+                frame._tile, frame._renamed, frame._out = *self._labels, into
                 if words[PINNED] < 0:  # Near has given this rank up, and spared nothing.
                     handover.broken_off = True
                     return None

@@ -111,9 +111,10 @@ class FieldGroupAssembler:
             if any_put and entries.counts is not None:
                 entries = entries._replace(counts=(entries.counts != 0) * float(entries.steps))
             program, inbox = self.summing, [blocks.write(entries)]
-        buffer = (self.pool.over(into) if into else self.pool).take()
+        buffer = self.pool.take()
         fields.update(buffer.fields)
-        return _apply.finish(program, inbox, buffer.memory, buffer.flags, conversion)
+        memory = [*map({**fields, **into}.__getitem__, self.planes)] if into else buffer.memory
+        return _apply.finish(program, inbox, memory, buffer.flags, conversion)
 
     def kinds(self, masks: Masks) -> dict[str, bytes]:
         """For each field, which masks its planes have."""
@@ -179,15 +180,18 @@ class FrameAssembler:
     def frame(self, t: int, layout: Layout, rows: list[Buffer], into: Out | None = None) -> Frame:
         """`rows` are in the order of the rank's senders or lanes.
 
-        If it `builds_in_place`, fields may go `into` the model's contiguous arrays.
+        If it `builds_in_place`, values may go `into` contiguous arrays, and not into the frame.
         """
         plain = self._plain
         if plain:
-            buffer = (plain.pool.over(into) if into else plain.pool).take()
+            buffer = plain.pool.take()
+            fields, memory = buffer.fields, buffer.memory
+            if into:
+                memory = [*map({**fields, **into}.__getitem__, plain.planes)]
             program = plain.programs[layout]
-            masks = _apply.finish(program, rows, buffer.memory, buffer.flags, plain.conversion)
+            masks = _apply.finish(program, rows, memory, buffer.flags, plain.conversion)
             fraction = partial(plain.fraction, masks) if masks else self._whole_fraction
-            return Frame(t, self._window(t), buffer.fields, fraction, None, self._specs)
+            return Frame(t, self._window(t), fields, fraction, None, self._specs)
         count = len(self._field_groups)
         parts = [blocks.split(each, count) for each in rows]
         return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)], into)

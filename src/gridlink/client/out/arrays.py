@@ -36,8 +36,6 @@ class OutForms:
         self.edited = edited or bool(coupling.input.versions)
         self.checked: dict[tuple[object, ...], bool] = {}
         """By their layout and names: whether they are contiguous."""
-        self.last: tuple[object, Out] = None, {}
-        """Views of the last that were. While they are the same, so are a frame's masked arrays."""
 
 
 class OutArrays:
@@ -61,12 +59,8 @@ class OutArrays:
             if len(forms.checked) >= _REMEMBERED:
                 forms.checked.clear()
             is_contiguous = forms.checked[key] = all(a.flags.carray for a in self._arrays.values())
-        self.contiguous: Out | None = None
+        self.contiguous = self._arrays if is_contiguous and self._is_plain else None
         """The arrays, if a kernel can write them, and nothing else has to be done to them."""
-        if is_contiguous and self._is_plain:
-            if forms.last[0] != key:
-                forms.last = key, {name: array.view() for name, array in self._arrays.items()}
-            self.contiguous = forms.last[1]
 
     def check(self, frame: Frame) -> None:
         """Raises UsageError unless they can be filled with this frame."""

@@ -31,6 +31,8 @@ _SEND_FROM_FILE = 128 << 10
 """A piece this long is sent from its segment, which spares the kernel a copy."""
 _USUAL_WAITS, _USUAL_WAIT = 4, 0.02
 """A put that these do not see saved is watched over by the session."""
+_PREPARED = 16
+"""The most slots whose views are kept. Outputs share slots, so each may come to all of them."""
 _RECORD, _FOR_EACH_NAME = 256, 96
 """Room for a put's record in its slot, and for each set of rows that it names."""
 
@@ -147,6 +149,8 @@ class Output:
 
     def _prepare(self, segment: RankSegment, slot: int, due: tuple[int, ...]) -> _Slot:
         """With the rows that every put has, and those of the rarer plans that are `due`."""
+        if len(self._slots) >= _PREPARED:
+            self._slots.clear()
         view, at = segment.memory.view, self._writer.capacity
         prepared = _Slot(view(slot, at), [], [])
         for plan, every, lag, capacity, programs in self._rows.values():
