@@ -3,9 +3,12 @@
 from functools import partial
 
 import pytest
+from msgspec import msgpack
 
 from gridlink.broker.node import Node
 from gridlink.client import admin
+from gridlink.wire.identity import Identity
+from gridlink.wire.records import RunRecord
 from tests.simulator import broker, faults
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, after_each, expect, one_way
@@ -42,6 +45,9 @@ def go_back(world, down, until):
 
 @pytest.fixture
 def _apart(monkeypatch):
+    """Simulated disks bear a run's identity from the start, so the records must too."""
+    named, begin = msgpack.encode(RunRecord(identity=Identity("simulated"))), World.start
+    monkeypatch.setattr(World, "start", lambda w: (w.keys.setdefault("run", named), begin(w)))
     monkeypatch.setattr(broker, "Node", partial(Node, terms={"folders": "their own"}))
 
 

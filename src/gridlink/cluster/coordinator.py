@@ -342,7 +342,9 @@ class Coordinator:
         """The broker puts its request to the next coordinator too, and that one answers."""
         if not self._roll_call.is_blank:
             is_rebuilt, why_not = REPLACING in self._records.committed, "the seeds have a quorum."
-            peer.send(m.Okay(request.ticket) if is_rebuilt else refusal(request, why_not))
+            reply = m.Okay(request.ticket) if is_rebuilt else refusal(request, why_not)
+            self._publish("run", self.view.run)  # A coordinator may outlast its quorum.
+            self._records.after(partial(peer.send, reply))
         elif isinstance(records := self._roll_call.rebuilt(), Failure):
             peer.send(m.Failed(request.ticket, records))
         else:
