@@ -27,7 +27,8 @@ class Scrubber:
         self._busy = self._sealed = False
 
     def seal(self) -> None:
-        self._sealed = True
+        """A read on a stuck disk must not keep the ended epoch's pieces in memory."""
+        self._sealed, self._state, self._repair = True, ShardState(0), lambda _: None
 
     def tick(self) -> None:
         if self._busy or self._env.now() < self._due or not self._store.disk_state:
