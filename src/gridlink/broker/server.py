@@ -30,6 +30,7 @@ from gridlink.cluster.changeover import are_all_agreed
 from gridlink.cluster.store.embedded_etcd.seat import Seat
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError
+from gridlink.grids.batches import on_cores
 from gridlink.util.free_memory import free_memory
 from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import sockets, transport
@@ -169,6 +170,7 @@ class Server:
         self.poller.begin_turn.append(self._hear_courier)
         self.poller.add_bell(self.courier.bell.descriptor)
         threading.Thread(target=self.courier.run, name="courier", daemon=True).start()
+        self._planning_cores = min(8, int(card.cores))  # More would mostly add memory.
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run)
@@ -255,6 +257,9 @@ class Server:
         done: Callable[[T], None],
         failed: Callable[[Exception], None],
     ) -> None:
+        if pool == "plan" and self._planning_cores > 1:
+            job = on_cores(self._planning_cores)(job)
+
         def run() -> None:
             try:
                 outcome = partial(done, job())

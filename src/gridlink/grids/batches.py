@@ -29,7 +29,9 @@ def on_cores(count: int) -> Iterator[None]:
 
 
 def for_each(work: Callable[[Any], T], items: Iterable[Any]) -> list[T]:
-    return list(_workers.get()[0](work, items))
+    """No thread is started for a single item."""
+    each = list(items)
+    return list((_workers.get()[0] if len(each) > 1 else map)(work, each))
 
 
 def in_batches(work: Callable[[slice], T], count: int) -> list[T]:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from gridlink.errors import ConfigError
 from gridlink.grids import boxes
-from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids.arrays import Bools, Floats, Ints, locate
 from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
 from gridlink.grids.edges import SINGLE_PRECISION
@@ -66,9 +66,15 @@ def _at_a_rim(cells: Cells) -> Bools:
     alone = alone[alone != 0]
     marked = np.zeros(1 << min(256 * len(alone), 16 * len(cells)).bit_length(), bool)
     low_bits = len(marked) - 1
-    marked[alone & low_bits] = True  # The few edges that share these bits do no harm.
-    found = in_batches(lambda at: reduce(np.logical_or, marked[each[at] & low_bits].T), len(cells))
-    return np.concatenate(found)
+    marked[alone & low_bits] = True
+
+    def search(batch: slice) -> Bools:
+        """Other edges share those bits, all over the grid. Each would bring in its whole bin."""
+        found: Bools = reduce(np.logical_or, marked[each[batch] & low_bits].T)
+        found[found] = locate(alone, each[batch][found])[1].any(axis=1)
+        return found
+
+    return np.concatenate(in_batches(search, len(cells)))
 
 
 def _edges(lon: Floats, lat: Floats) -> NDArray[np.int64]:
