@@ -74,8 +74,12 @@ The commit before the lines, against one with all five parts of the step. Each f
 | `fat`, TLS | 68.3, 76.3, 83.1 | 50.9, 50.2, 49.7 |
 | `small`, TLS | 24.2, 26.5, 26.5 | 27.2, 27.9, 26.5 |
 
-Python still served every call under TLS, at six times the plain time. So lines now read and write through the TLS session, for 30 lines of C. In `small` on a busy host, that took the brokers'
-processor time for a step from 56 and 50 ms to 25 and 26. Its wall time on a quiet host was not measured.
+Python still served every call under TLS, at six times the plain time. So lines now read and write through the TLS session, for 30 lines of C.
+
+| Under TLS | By Python | By lines |
+| --- | --- | --- |
+| `small` | 27.8, 29.1, 35.3 | 7.7, 6.9, 17.2 (disturbed) |
+| `fat` | 51.7, 54.0, 56.9 | 38.3, 35.7, 50.9 (disturbed) |
 
 ## A patient writer: not kept
 
