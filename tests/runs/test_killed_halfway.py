@@ -79,3 +79,17 @@ def test_it_can_be_given_again_and_the_next_job_reads_what_it_should(story, comm
     for (_, t), frame in job(run, begin, 120).items():
         check(frame, t - 20)
         assert ("y" in frame) == (command == "edit" and t >= 100)
+
+
+@pytest.mark.parametrize("command", ["rewind", "edit"])
+def test_so_can_a_rewind_across_an_edit_and_an_edit_that_undoes_one(story, command):
+    job(run := story(source(), up=False, brokers=2), 0, 80)
+    job(edit(run, source('["x", "y"]')), 80, 120 if command == "rewind" else 80)
+    edit(run, source())
+    undone, done = run.spawn(kill_at_each_change, command, run.path).result(timeout=400)
+    assert undone > 3 and done > 3
+    frames = job(run, begin := 40 if command == "rewind" else 80, 120)
+    assert [t for _, t in frames] == [*range(begin, 120, 10)]
+    for (_, t), frame in frames.items():
+        check(frame, t - 20)
+        assert "y" not in frame

@@ -57,6 +57,11 @@ SAME_OUTPUT = {
         [(100, 50, 100, 75)],
     ),
     "nothing_saved": (MEAN | {"every": 10}, MEAN | {"every": 100}, [(100, 60, 100, 80)]),
+    "shifted": (
+        MEAN | {"lag": 30, "every": 20},
+        MEAN | {"lag": 20, "every": 20},
+        [(60, 20, 30, 25), (80, 40, 60, 50)],
+    ),
     "lag_gained": (
         MEAN | {"every": 100},
         MEAN | {"lag": 10, "every": 100},

@@ -93,7 +93,7 @@ def as_its_ranks_take_over(world, fault, point):
 
 def and_rewound_to_before_that(world, fault, point):
     next_job(world)
-    until(lambda: world.ranks["ocean", 0].time >= 11, 60, 0.01)
+    until(lambda: world.ranks["ocean", 0].time >= 15, 60, 0.01)
     world.in_background(cut := CUT if point % 2 else 0)
     struck = world.strike_and_finish(fault, point, (cut,))
     require_the_new_input(world, (cut,))

@@ -206,7 +206,7 @@ class Coupling(Struct, frozen=True):
         """Those of a window's total as far as the put at `s`."""
         first, last = self.puts_in(self.round_up(s + self.input.lag))
         puts = due_times(self.output.every, first, s + 1)
-        return self.steps if s == last else sum(self.steps_of(puts)) or len(puts)
+        return self.steps if s >= last else sum(self.steps_of(puts)) or len(puts)
 
     def steps_of(self, puts: Iterable[int]) -> list[int]:
         """In a mean, each monthly put counts for the days it stands for. Other puts count once."""

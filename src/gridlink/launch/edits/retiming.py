@@ -106,7 +106,9 @@ class Retiming:
             first, last = window = new.window(read)
             if new.reduced:
                 origin = next((t for t, puts in unread.items() if puts[1] < last + period), None)
-                begin = unput if origin is None else unread.pop(origin)[0]
+                begin, end = (unput, last) if origin is None else unread.pop(origin)
+                if last < unput:  # The window's later puts may be in the next saved total.
+                    last = min(last, round_up(period, end + old.output.every) - period)
                 if origin is None or not _begin_alike(old, begin, new, first):
                     first = min(round_up(period, begin), unput if origin is None else last)
                 saved = _Saved(origin, (first, last))
