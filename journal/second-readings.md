@@ -175,3 +175,19 @@ A developer (a model) who had written none of these read each beside its old for
 | `test_so_is_a_half_made_read_or_a_replay_of_which_no_shard_has_a_plan` | Stricter. The expected failure took a refusal or the old value. On the same fixture and one more, this demands a refusal by `check` and `up`, an unchanged manifest, and right reads after a rewind. The fault stays open for 0.4.0's folders, with its own expected failure |
 | `test_of_a_thousand_cards_a_rank_opens_a_few` | Stricter: still under 12 cards, and now at least one. It leaves out only other runs' cards |
 | `test_flags_and_the_handlers_of_compiled_code_are_left_as_they_are` | As strict on the kernel's handlers and flags. Weaker on `signal.getsignal`, on purpose: it gave the user's handler, and now gives a wrapper, even after the call. That must wrap the same handler, and not be swapped again |
+
+## Level edits, scratch drafts, months and late OASIS failures
+
+A tester (a model) who had written none of these read each beside its old form.
+
+| Changed test | Verdict |
+| --- | --- |
+| `test_a_month_outlives_a_rewind_to_a_new_cut_though_a_day_was_moved_away` | As strict on the archiver: the same stop, cut, rewind and missing day. Only the model's replay is no longer compared |
+| `tests/simulator/test_edits.py` | Stricter on the edit's time. But it rewound from t=11, before any later cut: t=15 is restored. It no longer goes back past the edit, which now needs a stopped run. `test_killed_halfway.py` now kills that rewind, and an undo, at each change of a file |
+| `down_and_redecompose`, `tests/chaos/rewinds.py` | They edit only level runs, as the rule demands. Their faults and checks are unchanged |
+| `test_late_failures.py` | It demands a refusal where the expected failure demanded the old file. With both old cases, and after `undo` the old bytes and first value, no wrong rerun passes |
+| `test_stand_in_rejoins.py`, `test_files_are_dated_past_the_292_000_years_that_cftime_counts` | Stricter: values take the place of refusals |
+| `test_after_0_4_0_readers_wait_for_a_stand_in_that_passes_for_a_model` | Weaker, on purpose: it allows one refusal and a rewind. The reads must still be an unbroken run's |
+| `test_archive_histories.py`, `_changes_folder.py`, `_files_moved_away.py`, `_land_left_behind.py` | Changed on purpose, and each still names every day's value. The deleted ones needed a rank that reads ahead |
+| The referee's `due_times`; forcing with `--stamped`; `test_a_viewer_that_cannot_join_a_rewound_run_shows_nothing_abandoned` | The same demands |
+| `test_a_model_that_gets_the_step_before_is_not_sent_back_as_it_gains_checkpoints` | Deleted on purpose: such a model now restarts at its next read, which is an upgrade step |

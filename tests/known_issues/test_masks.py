@@ -1,8 +1,10 @@
 """Open bugs of masks that two arrays share, and of cells that are invalid or unowned."""
 
 import numpy as np
+import xarray
 
 from gridlink import ConfigError, Grid
+from tests.apps import test_archive_of_a_moving_coast as coast
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_arrays_as_meant import curvilinear, run_of
 from tests.known_issues.verdict import open_bug, outcome, promised
@@ -84,3 +86,11 @@ def test_a_fine_polygon_does_not_bear_its_sources_rounding_alone():
     target = KINDS["polygons"]([280.09, 280.1, 280.11], [0.5, 0.51], mask=None)
     found, _ = read(couple(normalize="cell"), source, target, np.ones(2))
     promised(abs(found - 1).max() < np.spacing(np.float32(280)), found)
+
+
+@open_bug("level/05")
+def test_an_archived_mean_has_the_cells_that_dried_during_it(start_run):
+    run = start_run(coast.DAILY.replace('"1d", reduce', '"2d", reduce'), up=False)
+    coast.one_day(run, coast.LAT >= 10), coast.one_day(run, coast.LAT >= 20)
+    wet = xarray.load_dataset(run.dir / "archive/sea_2030-02-01.nc").v_fraction[0, :, 0].fillna(0)
+    promised(np.allclose(wet, [0, 0.5, 1, 1]), wet.values)
