@@ -4,9 +4,22 @@ from random import Random
 
 import pytest
 
+from gridlink.broker.state.cursor import Cursor
+from gridlink.broker.state.rank_state import RankState
+from gridlink.broker.state.shard_state import ShardState
 from gridlink.wire import messages as m
-from tests.simulator import nemesis, together
-from tests.simulator.scripting import OCEAN, expect, holding, one_way, play, waiting_in_mpi
+from tests.simulator import backlogs, faults, nemesis, together
+from tests.simulator.scripting import (
+    OCEAN,
+    after,
+    expect,
+    far_holder,
+    holding,
+    one_way,
+    play,
+    waiting_in_mpi,
+)
+from tests.simulator.test_large_runs import listen
 from tests.simulator.world import World
 
 
@@ -33,3 +46,29 @@ def test_one_completes_while_its_model_makes_no_call():
             expect(lambda: waiting[0].link._session.restart_time == 4)
 
     play(one_way(ocean={"checkpoint_every": 4}, awaits_checkpoints=False), story)
+
+
+def test_one_that_waits_for_a_backlog_outlasts_a_later_get_that_times_out():
+    def story(world):
+        after(world, OCEAN, "put", 6)
+        with holding(world, m.GetBlobs, backlogs.is_backlog_line):
+            faults.destroy_broker(world, far_holder(world))
+            shard = after(world, OCEAN, "began checkpoint", 10).link._session.shard
+            cancels = listen(world, m.Cancel)
+            after(world, OCEAN, "put", 18)
+            assert any(cancel.shard == shard for cancel in cancels)
+            assert not world.records("component/").components["ocean"].checkpoint
+        after(world, OCEAN, "checkpoint", 10)
+
+    ocean = {"checkpoint_every": 10, "source": "air"}
+    settings = {"steps": 24, "pace": 0.2, "timeouts": (0.001,), "as_if_large": True}
+    play(one_way(ocean, {"checkpoint_every": 100}, awaits_checkpoints=False, **settings), story)
+
+
+@pytest.mark.parametrize(("read", "goes_on", "told"), [(3, True, 4), (4, True, 4), (4, False, 5)])
+def test_one_that_comes_late_does_not_vouch_for_a_later_get(read, goes_on, told):
+    cursor, state = Cursor(1, 0, 0, 0), ShardState(1)
+    state.members["air"] = {0: RankState(None, {}, {"in": cursor}, True)}
+    cursor.note(read, 1)
+    state.apply(m.LogEntry("b0", 1, 1, m.Checkpoint(4, 0, goes_on), True, "air", 0), None, None)
+    assert cursor.next_read == told

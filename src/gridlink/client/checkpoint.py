@@ -44,8 +44,8 @@ class Checkpoint:
     The last rank of a shard to take it tells the coordinator, for all of them.
     """
 
-    def __init__(self, session: Session, time: int) -> None:
-        self._session, self.time = session, time
+    def __init__(self, session: Session, time: int, goes_on: bool) -> None:
+        self._session, self.time, self._goes_on = session, time, goes_on
         self._call: PendingCall[Any] | None = None
         self._error: GridlinkError | None = None
         if time > session.restart_time:
@@ -80,7 +80,7 @@ class Checkpoint:
     def _tell_holders(self) -> None:
         session = self._session
         self._call = session.submit(
-            m.Checkpoint(self.time, session.restart_time), m.CheckpointStored
+            m.Checkpoint(self.time, session.restart_time, self._goes_on), m.CheckpointStored
         )
         self._call.answered = self._answered
 

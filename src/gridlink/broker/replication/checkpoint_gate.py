@@ -32,7 +32,7 @@ class CheckpointGate:
         self._clock += min(1.0, self._ticked_at - last)
         for peer, (call, deadline) in list(self._held.items()):
             session = self._epoch.sessions.by_peer.get(peer)
-            if session is None or session.cancelled >= call.ticket:
+            if session is None or (session.cancelled >= call.ticket and not call.goes_on):
                 del self._held[peer]
             elif self._is_open:
                 self._take(peer, self._held.pop(peer)[0], None)

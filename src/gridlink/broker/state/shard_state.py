@@ -104,7 +104,8 @@ class ShardState(Struct):
             elif isinstance(write, m.Checkpoint):
                 self.checkpoint(member, write.time, write.complete)
                 for cursor in member.cursors.values():
-                    cursor.returned(cursor.unread)
+                    if cursor.kept < write.time or not write.goes_on:
+                        cursor.returned(cursor.unread)
             elif isinstance(write, m.Close):
                 self.close(member)
                 member.unwinding = write.unwinding
