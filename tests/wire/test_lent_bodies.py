@@ -105,3 +105,45 @@ def test_a_connection_closes_though_its_sender_is_frozen_in_a_body(broker):
     assert broker.heard.get(timeout=30) == "closed"
     until(lambda: broker.sock.fileno() < 0)
     assert broker.heard.empty()
+
+
+@pytest.mark.parametrize("broker", ["not lent"], indirect=True)
+@pytest.mark.parametrize("has_read", [False, True])
+def test_another_thread_lends_a_socket_as_the_main_one_reads_it(broker, has_read, monkeypatch):
+    connection, lock, lender = broker.connection, threading.Lock(), threading.current_thread()
+    stopped, goes_on = threading.Event(), threading.Event()
+
+    def stop():
+        stopped.set()
+        goes_on.wait(30)
+
+    class Reading:
+        def __enter__(self):
+            if threading.current_thread() is not lender and not has_read:
+                stop()
+            elif lock.locked():
+                goes_on.set()
+            lock.acquire()
+
+        def __exit__(self, *_):
+            lock.release()
+
+    def split(*arguments, real=Channel.split):
+        stop()
+        return real(*arguments)
+
+    def receive(channel, real=Channel.receive):
+        lines_at_reads.append(connection._line)
+        return real(channel)
+
+    connection._reading, lines_at_reads = Reading(), []
+    monkeypatch.setattr(Channel, "split", split)
+    monkeypatch.setattr(Channel, "receive", receive)
+    sent, data = frame(1, LONG)
+    broker.other_end.sendall(sent[:1000])
+    assert stopped.wait(30)
+    broker.poller.call(lambda: connection.lend(None, None))
+    goes_on.set()
+    broker.other_end.sendall(sent[1000:])
+    assert np.array_equal(broker.heard.get(timeout=30)[1].data, data)
+    assert bool(connection._line) != has_read and not any(lines_at_reads)

@@ -82,11 +82,13 @@ class Connection:
                 self._poller.flush_soon(self)
 
     def lend(self, taken: Taken, writer: Writer | None, to_writer: bool = False) -> Line | None:
-        if self._line or self.closed or self._received or not self._channel.is_between_frames():
+        """The turn may be another thread's, while the main one reads this socket."""
+        if self._line or self.closed or self._shared:
             return None
         threads = self._owner.line_threads
-        with suppress(OSError), self._sending:
-            if self._watched == EPOLLIN and not self._shared:  # or a frame may be half done
+        with suppress(OSError), self._sending, self._reading:
+            is_read = not self._received and self._channel.is_between_frames()
+            if is_read and self._watched == EPOLLIN:  # or a frame may be half sent
                 epoll = writer.epoll if writer and to_writer else threads.reader()
                 connection = self._descriptor, epoll, *self._channel.ciphers()
                 self._line = threads.lines.open(taken, self._pass, writer, *connection)
@@ -99,11 +101,11 @@ class Connection:
 
     def read(self, events: int) -> bool:
         """True if there is something to send, or the socket is to be watched again."""
-        if self._line:
-            return False
         channel = self._channel
         if events != EPOLLOUT:
             with self._reading:
+                if self._line:
+                    return False
                 try:
                     if self._lane and self._lane.is_lent:
                         return True
