@@ -56,9 +56,17 @@ Times are in ms, on 32 cores. Each pair of commits took turns, three times.
 | | `small` | 4.55, 4.57, 4.64 | 4.48, 4.36, 4.35 |
 | | `small --out` | 5.54, 5.29, 5.16 | 4.72, 4.69, 4.69 |
 | Bundles for all, in place of packets | Whole job, 977 ranks | 285.4, 110.9, 124.3 | 88.3, 94.7, 105.2 |
+| A get's messages encoded once | Whole job, 977 ranks | 87.9, 88.3, 84.0 | 88.9, 85.5, 80.4 |
+| | Its ranks' processor time | 1281, 1241, 1235 | 1283, 1212, 1212 |
 
 Bundles for all were also timed where ranks have their own cores, and lose there: `small` takes 13.1–21.0 against 4.5–5.6, and the job of 29 ranks 44–46
 against 32–57. So only a shard with more ranks than cores now prefers them. That host was disturbed.
 
-Two changes were not timed. A rank shows its timing in its segment, where it had woken far's Python once a second. And a calm progress thread
+Encoding once ([frames-encoded-once.patch](paths/frames-encoded-once.patch)) was expected to save a tenth of a rank's time. Its gain is within the noise, and the
+simulator could not drive it, so it was taken out.
+
+In a quarter job on a busy host, a rank now spends 51% of its time in the interpreter, 24% in the kernel, 8% in numpy and 6% in Gridlink's kernels.
+That includes the benchmark's own work. No Python function takes over 6%.
+
+The new cursor, and two other changes, were not timed alone. A rank shows its timing in its segment, where it had woken far's Python once a second. And a calm progress thread
 wakes every 7.5 s, or when near has news, where it had woken every second.

@@ -156,8 +156,6 @@ def test_a_replaced_rank_that_is_cut_off_reads_nothing_from_its_frozen_broker(st
         run.pause_broker("b3")
         read(run.link("air", broker="b1"), 30)
         cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
-        for usual in old._usual.values():  # It looks at far's socket by itself.
-            cut_off.setattr(usual, "_is_confirmed", lambda: False)
         with pytest.raises(gridlink.Timeout):
             old.get("ocean", 30, timeout=1)
 

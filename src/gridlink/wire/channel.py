@@ -93,17 +93,16 @@ class Channel:
                 try:
                     message = _decode(data[_HEAD:start])
                 except Exception:
-                    return self.split(data, read)
+                    return self._split(data, read)
                 if not size and digest == _NO_DIGEST:
                     return [(message, None)]
                 if self._spares is not None:
                     body = Body(np.frombuffer(data, np.uint8, size, start).copy())
                     if body.digest == digest:
                         return [(message, body)]
-        return self.split(data, read)
+        return self._split(data, read)
 
-    def split(self, data: Any, read: Read | None = None) -> list[Received]:
-        """The messages that these bytes from the socket complete."""
+    def _split(self, data: Any, read: Read | None) -> list[Received]:
         if held := self._held:
             held += data
             data = held
@@ -221,11 +220,6 @@ class Channel:
             self.file = self.file or file
         view[: len(data)] = data
         return len(data)
-
-
-def frame_of(message: Message) -> bytes:
-    text = _encode(message)
-    return _pack(len(text), 0, _NO_DIGEST) + text
 
 
 def _read_by(read: Read) -> bytearray | None:

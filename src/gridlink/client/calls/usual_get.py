@@ -11,7 +11,6 @@ from gridlink.client.calls.handover import Handover
 from gridlink.client.calls.turns import Turns, named
 from gridlink.client.frame import Deliver, Frame, Keep, Out, unchanged
 from gridlink.client.getting.input import Input
-from gridlink.client.net import prepared
 from gridlink.client.net.session import Session
 from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.errors import GridlinkError
@@ -22,9 +21,9 @@ from gridlink.wire.segment import ALARM, PINNED, RETURNED
 
 class UsualGet:
     __slots__ = (
-        *("_account", "_assembler", "_confirm", "_cursor", "_every", "_flow", "_forms", "_labels"),
-        *("_is_confirmed", "_layout", "_now", "_segment", "_session", "_source", "_tell_far"),
-        *("_tell_near", "_ticket", "_turns", "_word", "_words", "time"),
+        *("_account", "_assembler", "_confirm", "_cursor", "_every", "_far", "_flow", "_forms"),
+        *("_labels", "_layout", "_near", "_noted", "_poller", "_segment", "_session", "_source"),
+        *("_turns", "_word", "_words", "time"),
     )
 
     def __init__(
@@ -38,19 +37,14 @@ class UsualGet:
     ) -> None:
         """For an input that `is_usual`, just after the get of the `last` frame."""
         assert session.holders and session.segment and flow.source and flow.assembler
-        self._session, self._now, self._turns = session, session.poller.now, turns
+        self._session, self._poller, self._turns = session, session.poller, turns
         self._flow, self._cursor, self._forms, self._account = flow, flow.cursor, forms, account
         self._source, self._assembler, self._layout = flow.source, flow.assembler, flow.layout
+        self._near, self._far = session.holders
         self._segment, self._words = session.segment, session.segment.words
         self._word, self._every = flow.cursor.word, flow.coupling.input.every
-        self._ticket = session.ticket = session.ticket + 1
-        """One serves for all its gets, since it makes none after one that has failed."""
-        (near, far), name = session.holders, flow.coupling.name
-        confirm = session.addressed(m.ConfirmLife(name, 0, ticket=self._ticket))
-        noted = session.addressed(m.Noted(name, 0))
-        self._confirm, self._tell_far = prepared.sender(far, confirm), prepared.sender(far, noted)
-        self._is_confirmed = prepared.listener(far, m.Okay(self._ticket))
-        self._tell_near = prepared.sender(near, noted)
+        self._confirm = session.addressed(m.ConfirmLife(flow.coupling.name, 0))
+        self._noted = session.addressed(m.Noted(flow.coupling.name, 0))
         self._labels = last._tile, last._renamed
         self.time = flow.cursor.next
         """The read that it is ready for. It tries each only once."""
@@ -70,8 +64,8 @@ class UsualGet:
             return None
         turns.depth += 1
         try:
-            time, ready_for, self.time = handover.time, self.time, None
-            if turns.depth > 1 or turns.handovers or not time == ready_for == self._cursor.next:
+            time, self.time = handover.time, None
+            if turns.depth > 1 or turns.handovers or time != self._cursor.next:
                 return None
             if self._cursor.noted_in is not self._segment or self._flow.next_frame is not None:
                 return None
@@ -80,7 +74,7 @@ class UsualGet:
             arrays = None if out is None else OutArrays(out, self._forms)
             return self._read(time, arrays, keep, deliver, handover)
         except GridlinkError as error:
-            turns.on_error(named(error, turns.who, "get", self._flow.coupling.name, t))
+            turns.on_error(named(error, turns.who, "get", self._noted.input, t))
             raise
         finally:
             turns.depth -= 1
@@ -89,16 +83,18 @@ class UsualGet:
     def _read(
         self, time: int, arrays: OutArrays | None, keep: Keep, deliver: Deliver, handover: Handover
     ) -> Frame | None:
-        session, now, flow, source = self._session, self._now, self._flow, self._source
-        segment, words, word, began = self._segment, self._words, self._word, now()
+        session, poller, flow, source = self._session, self._poller, self._flow, self._source
+        segment, words, word, began = self._segment, self._words, self._word, poller.now()
         if session.fatal or session.segment is not segment:
             return None
 
         # Far confirms the rank's life while the rows come.
-        flow.awaited, session.unconfirmed = (time, began), self._ticket
-        self._confirm(time)
+        confirm, flow.awaited = self._confirm, (time, began)
+        confirm.time = time
+        confirm.ticket = session.unconfirmed = session.ticket = session.ticket + 1
+        self._far.send(confirm)
         rows = source.await_rows(time, until := began + source.trust)
-        flow.waited += now() - began
+        flow.waited += poller.now() - began
         if rows is None:
             return None
 
@@ -113,9 +109,14 @@ class UsualGet:
                 return None
             if not source.is_intact():
                 return None
-            if session.unconfirmed and self._is_confirmed():
-                session.unconfirmed = 0
-            elif not self._await_confirmation(until):
+            built = now = poller.now()
+            poller.wait(until - now if session.unconfirmed and now < until else 0)
+            while session.unconfirmed and session.segment is segment and not session.fatal:
+                if (now := poller.now()) >= until:
+                    break
+                poller.wait(until - now)
+            flow.waited += poller.now() - built
+            if session.unconfirmed or session.fatal or session.segment is not segment:
                 flow.next_frame = frame
                 return None
             if frame is not None:
@@ -127,13 +128,13 @@ class UsualGet:
             signals.run_handlers()
 
             # The note makes the read certain.
-            cursor, unread = self._cursor, time + self._every
+            cursor, noted, unread = self._cursor, self._noted, time + self._every
             if session.fatal or cursor.noted_in is None or not words.swap(word, time, unread):
                 return None
-            cursor.next, cursor.carrier = unread, None
+            cursor.next, cursor.carrier, noted.time = unread, None, time
             cursor.receipt = handover.receipt = words, word + RETURNED, unread
             handover.begin(flow.cursors, self._turns.handovers)
-            self._tell_far(time)
+            self._far.send(noted)
             if frame is None:
                 frame = self._assembler.frame(time, self._layout, rows, into)
                 frame._tile, frame._renamed, frame._out = *self._labels, into
@@ -152,16 +153,5 @@ class UsualGet:
         self.time, flow.wants_building = unread, flow.builds_ahead
         self._account(began, time)
         if unread >= words[word + ALARM]:
-            self._tell_near(time)
+            self._near.send(noted)
         return frame
-
-    def _await_confirmation(self, until: float) -> bool:
-        session, segment, poller = self._session, self._segment, self._session.poller
-        began = now = poller.now()
-        poller.wait(until - now if session.unconfirmed and now < until else 0)
-        while session.unconfirmed and session.segment is segment and not session.fatal:
-            if (now := poller.now()) >= until:
-                break
-            poller.wait(until - now)
-        self._flow.waited += poller.now() - began
-        return session.segment is segment and not (session.unconfirmed or session.fatal)
