@@ -206,10 +206,10 @@ def test_a_read_in_place_is_right_only_if_near_spares_its_bundles(spared, monkey
     ],
     ids=["the note's swap", "the join's close", "the second look at the stamp"],
 )
-def test_a_read_goes_wrong_without(mutation, meanwhile, breach, monkeypatch):
+def test_a_read_goes_wrong_without(mutation, meanwhile, breach, time, monkeypatch):
     mutation(monkeypatch)
     with pytest.raises(Breach, match=breach):
-        in_a_read(meanwhile)
+        in_a_read(meanwhile, time=time)
 
 
 def in_building_ahead():

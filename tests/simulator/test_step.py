@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gridlink.client import admin
-from gridlink.client.getting.input import Input
+from gridlink.client.getting.assembler import FrameAssembler
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without
@@ -25,6 +25,7 @@ from tests.simulator.scripting import (
     one_way,
     waiting_in_mpi,
 )
+from tests.simulator.world import World
 
 GUEST = "guest", 0
 _REPLAYING = one_way(ocean={"checkpoint_every": 8})
@@ -217,14 +218,15 @@ _ANXIOUS = one_way(air={"delivery": "bundled", "max_behind": 2}, resumes=("last"
 
 
 @case(_ANXIOUS, without.release_follows_the_notes, "StepReleased")
-def a_zombie_reads_at_a_replaced_near_while_its_successor_repeats_the_last_read(world):
+def a_zombie_reads_at_a_replaced_near_while_its_successor_repeats_the_last_read(world, last=2):
     world.start()
     zombie, near = after(world, AIR, "put", 3, pause=True), world.brokers["b4"]
     sleep(2)
-    probe = freeze_at(zombie, (Input.commit,), 0)
+    probe = freeze_at(zombie, (FrameAssembler.frame,), 0)
     zombie.resume()
     expect(lambda: probe.place)
-    world.referee.asked[*AIR, INPUT] = 2  # The last read that its successor can know of.
+    assert zombie._getting == (INPUT, 3)
+    world.referee.asked[*AIR, INPUT] = last  # The last read that its successor can know of.
     with (
         holding(world, m.Message, lambda end, _: end.other.process in (near, zombie)),
         holding(world, m.SubscribeCursors, lambda end, sent: sent.origin == "b4"),
@@ -240,6 +242,12 @@ def a_zombie_reads_at_a_replaced_near_while_its_successor_repeats_the_last_read(
         sleep(0.5)
     successor.resume()
     world.finish()
+
+
+def test_in_memory_that_successor_can_repeat_the_read_that_far_has_confirmed():
+    script = a_zombie_reads_at_a_replaced_near_while_its_successor_repeats_the_last_read
+    scenario = one_way(air={"delivery": "bundled", "max_behind": 2}, resumes=("last",))
+    World(scenario, 0).play(lambda world: script(world, last=3))
 
 
 _TIGHT = one_way(air={"delivery": "bundled", "max_behind": 1})
@@ -460,7 +468,7 @@ _KNOWING_SYNCED = one_way(resumes=("next",), timeouts=(None,), run=_ON_DISK)
 @case(_KNOWING_SYNCED, without.a_new_life_s_word_vouches_for_old_reads, "would skip")
 def a_note_is_lost_with_its_broker_and_the_next_life_dies_before_it_reads(world):
     world.start()
-    with holding(world, m.ReadDone, lambda _, cursor: cursor.unread == 4):
+    with holding(world, m.ReadDone, lambda _, cursor: cursor.unread == 4), _late_cursor(world, 3):
         after(world, AIR, "get", 3)
         faults.crash_broker(world, "b4", 0.1)
         faults.crash_rank(world, AIR, 2)
@@ -468,6 +476,11 @@ def a_note_is_lost_with_its_broker_and_the_next_life_dies_before_it_reads(world)
     sleep(0.5)
     faults.crash_rank(world, AIR, 0)
     world.finish()
+
+
+def test_in_memory_that_lost_note_skips_no_read_either():
+    scenario = one_way(resumes=("next",), timeouts=(None,))
+    World(scenario, 0).play(a_note_is_lost_with_its_broker_and_the_next_life_dies_before_it_reads)
 
 
 @case(_KNOWING, without.a_read_is_noted_in_any_word, "would skip")
