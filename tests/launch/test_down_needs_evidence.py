@@ -149,5 +149,7 @@ def test_check_compares_the_file_with_the_run_of_the_environment(start_run, monk
     monkeypatch.setenv("GRIDLINK_RUN", str(run.dir))
     assert cli("check", run.file).returncode == 0
     run.up().down()
-    run.file.write_text(pair().replace("every = 10", "every = 20"))
-    assert cli("check", run.file).returncode == 1
+    run.file.write_text('run.start = "2000-01-01"\n' + pair())
+    assert (done := cli("check", run.file)).returncode == 1 and "start" in done.stderr
+    monkeypatch.delenv("GRIDLINK_RUN")
+    assert cli("check", run.file).returncode == 0

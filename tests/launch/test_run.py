@@ -169,5 +169,7 @@ def test_a_stopped_run_goes_on_with_other_rank_counts(start_run):
     first.wait()
     (run.path / "hold-ocean-6").unlink()
     run.file.write_text(coupled(checkpoints=True, ranks=4))
+    assert (early := supervise(run)).wait() == 1 and "`gridlink rewind`" in early.output
+    assert cli("rewind", "--dir", run.dir).returncode == 0
     assert "All components finished" in supervise(run).result()
     assert reads(run, "ocean", 3) == reads(run, "atmosphere", 3) == list(range(4, 12))

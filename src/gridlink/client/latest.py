@@ -108,14 +108,14 @@ class _Search:
         """Empty if a failover has taken one, or a rewind may have mixed two histories."""
         pieces = {}
         for rank, shard in self._owners.items():
-            if not (piece := self._ask(shard, "piece", rank, self._name, t)):
+            if not (piece := self._ask(shard, "latest", rank, self._name, t)):
                 return {}
             pieces[rank] = piece
         history = admin.browse(self._folder, self._patience).run.history
         return pieces if history == self._view.run.history else {}
 
     def _ask(
-        self, shard: str, what: Literal["registrations", "piece", "put"], *words: object
+        self, shard: str, what: Literal["registrations", "latest", "put"], *words: object
     ) -> Body | None:
         name = " ".join(map(str, (self._component, *words)))
         request = m.Inspect(what, name, shard=shard, ticket=1)

@@ -268,8 +268,9 @@ class Registry:
 
         coupling = self._state.couplings.get(inspect.name)
         blob = self._state.schedules.get(plan_name(coupling)) if coupling else None
-        if inspect.what == "piece":
-            if (data := latest_puts.take(self._state, inspect.name)) is not None:
+        if inspect.what in ("piece", "latest"):
+            is_latest = inspect.what == "latest"
+            if is_latest and (data := latest_puts.take(self._state, inspect.name)) is not None:
                 return self.work("", partial(Body, data), done, failed)
             blob = self._state.piece_named(inspect.name)
         if inspect.what == "put":
