@@ -128,7 +128,7 @@ def test_another_thread_lends_a_socket_as_the_main_one_reads_it(broker, has_read
         def __exit__(self, *_):
             lock.release()
 
-    def split(*arguments, real=Channel.split):
+    def split(*arguments, real=Channel._split):
         stop()
         return real(*arguments)
 
@@ -137,7 +137,7 @@ def test_another_thread_lends_a_socket_as_the_main_one_reads_it(broker, has_read
         return real(channel)
 
     connection._reading, lines_at_reads = Reading(), []
-    monkeypatch.setattr(Channel, "split", split)
+    monkeypatch.setattr(Channel, "_split", split)
     monkeypatch.setattr(Channel, "receive", receive)
     sent, data = frame(1, LONG)
     broker.other_end.sendall(sent[:1000])
