@@ -100,6 +100,28 @@ def test_a_power_cut_that_also_takes_the_seeds_disks_is_as_any_other(start_run, 
     read(air, *range(air.next_time("ocean"), 30 if durability == "disk" else 20, 10))
 
 
+def test_a_rank_whose_holders_were_both_seeds_keeps_its_shard_on_another_machine(start_run):
+    etcd_or_skip()
+    seeded = Seeded(start_run(TEXT, up=False))
+    seeded.kill(3, 4)
+    south = gridlink.join("ocean", rank=0, grid=GRID, cells=SOUTH, run=seeded.folder(0))
+    seeded.start(3, 4)
+    north = gridlink.join("ocean", rank=1, grid=GRID, cells=NORTH, run=seeded.folder(4))
+    air = seeded.join("air")
+    advance([south, north], 0)
+    read(air, 0)
+    wait_until(lambda: kept(seeded, 4).components["ocean"].registration == "sealed")
+    seeded.kill(*range(5))
+    for link in south, north, air:
+        link.abort()
+    for seed in range(3):
+        shutil.rmtree(seeded.folder(seed))
+    seeded.start(*range(5))
+    recover(seeded)
+    with pytest.raises(gridlink.ReplayMismatch):
+        ocean(seeded)[0].put("out", 0, {"x": SOUTH * 0.0})
+
+
 def kept(seeded, index):
     wait_until((file := seeded.folder(index) / f"data/m{index}/records").exists)
     return msgspec.msgpack.decode(zlib.decompress(file.read_bytes()), type=KeptRecords)

@@ -129,7 +129,14 @@ class RankRegistry:
             card = self._brokers.known[claim.home].card
             if card.share and card.machine != claim.machine:
                 return refusal(claim, f"{card.machine} {_TAKEN_OVER}")
-        ranks = self.ranks(component)
+        ranks, home = self.ranks(component), claim.home
+        if record.shards and not ranks.shards[rank]:  # `recover` found neither of its holders.
+            vacant = sorted(Counter(record.shards) - Counter(ranks.shards))
+            if len(vacant) == 1:
+                home = vacant[0]
+            elif home not in vacant:
+                text = f"start this rank where it first ran, on one of {', '.join(vacant)}"
+                return refusal(claim, f"{text}: the recovered records do not say which.")
         granted = claim.after == ranks.lives[rank]
         if granted:
             ranks.lives[rank] += 1
@@ -141,7 +148,7 @@ class RankRegistry:
             if rank == 0 and (record.timeless or record.archives):  # It may be another program.
                 self._change(component, timeless=False, archives=False)
             if not ranks.shards[rank]:
-                self._settle(component, ranks, rank, claim.home)
+                self._settle(component, ranks, rank, home)
         shard, record = ranks.shards[rank], view.components[component]
         life, generation, run_id = ranks.lives[rank], view.run.generation, view.run.identity.run
         return m.RegisterRankReply(

@@ -66,11 +66,9 @@ class Rebuilding:
         records: dict[str, Any] = {"run": run, **known.footprints}
         records |= {f"placement/{shard}": each for shard, each in known.placements.items()}
         for name, record in known.components.items():
-            ranks = records[f"ranks/{name}"] = self._ranks(name, record)
+            records[f"ranks/{name}"] = self._ranks(name, record)
             if record.guest:
                 record = replace(record, detached=True)
-            elif record.registration == "open" and not all(ranks.shards):
-                record = replace(record, shards={})  # A rank never reached the one it was given.
             records[f"component/{name}"] = record
         lives = {holder.life for holder in self._holders()}
         for card in cards:  # Only a holder's life that is on record shows that the job goes on.
