@@ -191,3 +191,20 @@ A tester (a model) who had written none of these read each beside its old form.
 | `test_archive_histories.py`, `_changes_folder.py`, `_files_moved_away.py`, `_land_left_behind.py` | Changed on purpose, and each still names every day's value. The deleted ones needed a rank that reads ahead |
 | The referee's `due_times`; forcing with `--stamped`; `test_a_viewer_that_cannot_join_a_rewound_run_shows_nothing_abandoned` | The same demands |
 | `test_a_model_that_gets_the_step_before_is_not_sent_back_as_it_gains_checkpoints` | Deleted on purpose: such a model now restarts at its next read, which is an upgrade step |
+
+## Backlogs, lost nodes and rebuilt records
+
+A developer (a model) who had written none of these read each beside its old form.
+
+| Changed test | Verdict |
+| --- | --- |
+| `test_backlogs.py`, for `test_copy_ahead.py` | Stricter on puts, which now wait for no old step. Weaker on purpose on drains: one waits for a copy that never ends |
+| `audit.check_message` | It was weaker: any disk could lack blobs with no alarm. Now only one whose broker was told to copy that shard late may |
+| `audit.readable`, `test_log.py` | As strict for whole holders. A partial one is excused only for blobs that it never had |
+| `World.can_lose` | It follows the promise: a second loss is due only once two copies are back. A scripted case demands `DataLost` otherwise |
+| `test_old_records.py`, `test_identity_apart.py`, `test_machines_that_disagree.py`, `test_machines.py`, the three Slurm tests with no spare | The same assertions, or narrower ones, in a changed set-up |
+| `test_no_new_run_takes_a_refused_grid` | The same assertions. `test_the_next_job_gets_the_frames_that_0_3_0_gave` still needs the variable |
+| `test_a_broker_with_a_large_backlog_is_given_the_time_to_encode_it` | It demands the promise, that the broker is not given up, with a control. Nothing checks the assumed pace of encoding against a real shard |
+| `test_a_checkpoint_waits_out_a_stall_of_the_coordinator_s_records` | The stall is three times `lost`, where it was over seven. Both are past the old failure |
+| The other expected failures that became plain tests; `test_lost_shares.py`; `test_restarting_together.py` | As strict or stricter |
+| The fuzzed carryovers | The same damage and verdicts. The run file gains `keep-first`, without which the edit is now refused |

@@ -8,7 +8,7 @@ from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.config.cuts import most_cuts
 from gridlink.plan.summary import _pieces_kept, reads_kept, worst_disk, worst_storage
-from gridlink.wire.messages import EpochFailed
+from gridlink.wire.messages import EpochFailed, Snapshot
 from tests.simulator.clock import Breach
 from tests.simulator.scenario import OUTPUT
 
@@ -67,9 +67,13 @@ def _held(replica):
 
 
 def check_message(world, end, message):
-    alarm = isinstance(message, EpochFailed) and message.damaged and message.cause != UNCOPIED
-    if alarm and not (world.rotted or world.beyond):
-        raise Breach("alarm", f"{end.process} reports damage, but no disk has any")
+    """Only a broker that was told to copy a backlog late may have a disk that lacks part of it."""
+    if isinstance(message, Snapshot) and message.partial != end.process.name:
+        world.copied_late.add((message.shard, message.partial))
+    if isinstance(message, EpochFailed) and message.damaged and not (world.rotted or world.beyond):
+        name = next(each.name for each in world.broker_lives if each.card.life == message.damaged)
+        if message.cause != UNCOPIED or (message.shard, name) not in world.copied_late:
+            raise Breach("alarm", f"{end.process} reports damage, but no disk has any")
 
 
 def check_retention(world):

@@ -47,6 +47,7 @@ class World:
         self.faults = []
         self.recovered_floors = {}
         self.rotted = self.spoiled = False
+        self.copied_late = set()
         self.beyond = False
         """More has failed at once than Gridlink promises to survive."""
         self.foreseen = ()
