@@ -71,7 +71,7 @@ def check_message(world, end, message):
     if isinstance(message, Snapshot) and message.partial != end.process.name:
         world.copied_late.add((message.shard, message.partial))
     if isinstance(message, EpochFailed) and message.damaged and not (world.rotted or world.beyond):
-        name = next(each.name for each in world.broker_lives if each.card.life == message.damaged)
+        name = next(each.name for each in world.lives if each.card.life == message.damaged)
         if message.cause != UNCOPIED or (message.shard, name) not in world.copied_late:
             raise Breach("alarm", f"{end.process} reports damage, but no disk has any")
 
