@@ -162,6 +162,7 @@ def backlog(machines):
     wait_until(lambda: machines.far_holder() != far, 60)
     after = len(machines.steps("ocean", 0))
     wait_until(lambda: len(machines.steps("ocean", 0)) > after + 2)
+    wait_until(lambda: not admin.browse(machines.folder, 10).placements["m0"].partial)
     return {"puts": [round(put, 2) for _, put, *_ in machines.steps("ocean", 0)[before:]]}
 
 

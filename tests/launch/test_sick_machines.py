@@ -30,10 +30,10 @@ def test_a_slow_far_holder_is_named_and_left(tmp_path, part):
     assert f"Machine {far} (broker {far}) has a slow {part}" in seen["report"]
 
 
-def test_a_large_backlog_is_copied_before_its_shard_leaves_a_slow_holder(tmp_path):
+def test_a_shard_that_leaves_a_slow_holder_serves_while_its_backlog_is_copied(tmp_path):
     story("backlog", tmp_path)
     logs = "".join(log.read_text() for log in tmp_path.glob("m*/logs/m?.log"))
-    assert logs.index("shard m0 is copied to") < logs.index("shard m0 moves to")
+    assert logs.index("shard m0 moves to") < logs.index("shard m0 has two copies of its backlog")
 
 
 def test_nothing_moves_when_every_link_is_slow(tmp_path):
