@@ -94,9 +94,10 @@ static int write_record(const Log *log, const char *record, size_t size) {
         else if (error && error != EINTR) return error;
         done += Py_MAX(count, 0);
     }
-    struct stat own, named;
-    if (fstat(log->file, &own) || stat(log->path, &named)) return errno;
-    return own.st_ino == named.st_ino && own.st_dev == named.st_dev ? 0 : ENOENT;
+    struct statx own, named; /* Once a file's times have been asked for, Linux makes its next write change the inode. */
+    if (statx(log->file, "", AT_EMPTY_PATH, STATX_INO, &own) || statx(AT_FDCWD, log->path, 0, STATX_INO, &named)) return errno;
+    bool same_device = own.stx_dev_major == named.stx_dev_major && own.stx_dev_minor == named.stx_dev_minor;
+    return same_device && own.stx_ino == named.stx_ino ? 0 : ENOENT;
 }
 
 /* Serves its own lines until there is something to write. False once there never will be. */
