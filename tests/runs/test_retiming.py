@@ -6,7 +6,7 @@ import pytest
 from gridlink import ConfigError
 from gridlink.launch.preview import preview
 from gridlink.launch.rewind import rewind
-from tests.runs.stories import GRID, globe, model, put, table
+from tests.runs.stories import GRID, check, globe, model, put, table
 from tests.runs.test_edits import edit
 from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
 
@@ -130,6 +130,37 @@ def test_a_yearly_mean_goes_on_when_daily_puts_become_monthly(story):
     by_day = DAY * np.array([*range(31), *np.repeat(starts[:-1], np.diff(starts))])
     assert jobs[2]["short"] == [(90 * DAY, 0, 59 * DAY, pytest.approx(by_day[:90].mean()))]
     assert jobs[-1]["year"] == [(365 * DAY, 0, 334 * DAY, pytest.approx(by_day[:365].mean()))]
+
+
+def test_a_partly_valid_mean_outlasts_an_edit_to_means_of_one_put(story):
+    run = story(text(10, {"in": MEAN | {"every": 60, "lag": 10}}))
+    with run.link("ocean") as ocean, run.link("air") as air:
+        for t in range(0, 60, 10):
+            ocean.put("out", t, {"x": np.ma.array(np.full(GRID.shape, t), mask=t < 40)})
+        ocean.checkpoint(60), air.checkpoint(60)
+    for t, ranks, right in (60, 1, (45, 1 / 3)), (120, 2, (60, 1)), (180, 1, (120, 1)):
+        edited = text(60, {"in": MEAN | {"every": 60, "lag": 60}}) + model("idle", ranks, puts=True)
+        run.down(), edit(run, edited).up()
+        with run.link("ocean") as ocean, run.link("air") as air:
+            frame = air.get("in", t)
+            assert (frame["x"][0, 0], frame.fraction("x")[0, 0]) == pytest.approx(right)
+            ocean.put("out", t, {"x": np.full(GRID.shape, t)})
+            ocean.checkpoint(t + 60), air.checkpoint(t + 60)
+
+
+def test_a_consumer_without_checkpoints_misses_no_put_as_its_mean_lengthens(story):
+    def means(every):
+        reads = {"ocean": MEAN | {"every": every, "lag": 10}}
+        return model("ocean", puts=True, checkpoint_every=60) + model("air", reads=reads)
+
+    with (run := story(means(60))).link("ocean") as ocean, run.link("air") as air:
+        put(ocean, *range(0, 60, 10)), ocean.checkpoint(60), air.get("ocean", 60)
+    run.down(), edit(run, means(100)).up()
+    put(run.link("ocean"), *range(60, 100, 10))
+    air = run.link("air")
+    assert air.next_time("ocean") == 100
+    check(frame := air.get("ocean", 100), 75)
+    assert frame.window == (60, 90)
 
 
 def test_an_edit_that_would_drop_an_open_mean_is_refused(story):

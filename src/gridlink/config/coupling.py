@@ -197,8 +197,12 @@ class Coupling(Struct, frozen=True):
 
     @property
     def steps(self) -> int:
-        """What a plan divides each total by. An uneven window's is scaled to this as it ends."""
-        if self.is_uneven:
+        """What a plan divides each total by. An uneven window's is scaled to this as it ends.
+
+        A window of one put counts as such, once an edit has given one the steps of another.
+        """
+        is_retimed = self.reduced and self.input.windows is not UNSET
+        if self.is_uneven or (is_retimed and not self.spans):
             return _EVEN_STEPS
         return count_due(self.output.every, *self.window(0)) + 1
 

@@ -118,7 +118,7 @@ def with_versions(
                 first_read=was.input.first_read,
                 versions=tuple(each[k] for each in kept) or UNSET,
                 original=was.input.original or replace(was.input, **marks),
-                windows=tuple(windows) or UNSET,
+                windows=was.input.windows and tuple(windows),
             ),
         )
 

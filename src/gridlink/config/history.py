@@ -37,6 +37,6 @@ def _at_cut(part: Coupling, whole: Coupling, cut: int) -> InputSpec:
         read,
         versions=versions or UNSET,
         first_read=read.first_read and min(read.first_read, first),
-        windows=tuple(each for each in read.windows or () if each[0] < unsaved) or UNSET,
+        windows=read.windows and tuple(each for each in read.windows if each[0] < unsaved),
         seams=tuple(min(end, unsaved) for end in read.seams or ()) or UNSET,
     )

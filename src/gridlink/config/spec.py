@@ -156,7 +156,10 @@ class InputSpec(Struct, frozen=True, kw_only=True):
     original: "InputSpec | UnsetType" = UNSET
     """If it has been edited: what it first was, by which its archive is known."""
     windows: tuple[tuple[Duration, Duration, Duration], ...] | UnsetType = UNSET
-    """The reads that an edit of periods or lags left with other puts: each, its first and last."""
+    """The reads that an edit of periods or lags left with other puts: each, its first and last.
+
+    Once such an edit has carried steps over, it stays set, even if empty: see `Coupling.steps`.
+    """
     seams: tuple[Duration, ...] | UnsetType = UNSET
     """A *seam* is a run of reads whose puts had the same earlier masks, and has its own plan.
 

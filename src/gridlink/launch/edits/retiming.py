@@ -67,7 +67,9 @@ class Retiming:
         for part in parts:
             saved = {t: each for t, each in found.get(part.key, {}).items() if t >= first}
             windows = [(t, *each.puts) for t, each in saved.items() if each.puts != part.window(t)]
-            marked = replace(part.input, first_read=first, windows=tuple(windows) or UNSET)
+            marked = replace(
+                part.input, first_read=first, windows=tuple(windows) if saved else UNSET
+            )
             self._marked[part.key], self.resumes[part.key] = marked, resume
             self.origins[part.key] = {t: s.origin for t, s in saved.items() if s.origin is not None}
         for part in olds.values():
@@ -85,7 +87,10 @@ class Retiming:
         elif level.puts[consumer]:
             time = max(min(level.goes_on[consumer], unread), (last + 1) * (unread > old.first))
         else:
-            time = new.soonest_read(max(old.puts_in(last)[1] + 1, 0))
+            had = old.puts_in(last)[1]
+            unhad = max(had + part.output.every for part in old.each_part())
+            reaching = max(max(unhad, 0) + part.input.lag for part in new.each_part())
+            time = min(new.soonest_read(max(had + 1, 0)), reaching)
         return new.round_up(max(time, new.soonest_read(new.output.begin)))
 
     def _unput(self, new: Coupling) -> int:
