@@ -5,7 +5,7 @@ from contextlib import contextmanager
 import pytest
 
 from gridlink import errors
-from gridlink.broker.replication import backlog
+from gridlink.broker.replication import backlog, state_transfer
 from gridlink.client import admin
 from gridlink.wire import messages as m
 from tests.simulator import backlogs, faults
@@ -23,6 +23,7 @@ from tests.simulator.scripting import (
     play,
     rot_everything,
 )
+from tests.simulator.test_large_runs import listen
 
 
 @pytest.fixture(autouse=True)
@@ -147,6 +148,20 @@ def test_a_power_cut_in_the_midst_of_a_move_may_take_any_one_disk(victim, durabi
         faults.power_cut(world, 0.5, bad_disk=(name, "empty"))
 
     play(lagging(ocean={"checkpoint_every": 10}, run={"durability": durability}), story)
+
+
+def test_a_power_cut_passes_over_a_partial_disk_that_names_steps_which_no_disk_has():
+    def story(world):
+        failures = listen(world, m.EpochFailed)
+        with copying(world):
+            (partial := world.brokers[placement(world).partial]).memory_limit = 0
+            expect(lambda: partial.node.replicas[HOME].store.disk_state)
+            for broker in world.brokers.values():
+                broker.pause()
+        faults.power_cut(world, 0.5)
+        expect(lambda: any(failure.cause == state_transfer.UNCOPIED for failure in failures))
+
+    play(lagging(ocean={"checkpoint_every": 1000}), story)
 
 
 def test_down_does_not_count_a_partial_disk():
