@@ -208,3 +208,22 @@ A developer (a model) who had written none of these read each beside its old for
 | `test_a_checkpoint_waits_out_a_stall_of_the_coordinator_s_records` | The stall is three times `lost`, where it was over seven. Both are past the old failure |
 | The other expected failures that became plain tests; `test_lost_shares.py`; `test_restarting_together.py` | As strict or stricter |
 | The fuzzed carryovers | The same damage and verdicts. The run file gains `keep-first`, without which the edit is now refused |
+
+## Lines, the courier and the usual get
+
+A tester (a model) who had written none of these read each beside its old form. Every hold in the simulator's
+`test_rules.py`, `test_step.py` and `test_traffic.py` was seen to catch a message.
+
+| Changed test | Verdict |
+| --- | --- |
+| `a_zombie_reads_at_a_replaced_near...` | Weaker, and mended. It had failed in memory, and was moved to disk. Its probe waited in `Input.commit`, which a usual get never enters, so the zombie ran on to the next read. It now stops in the intended get, and asserts so. It runs in memory again, where the successor can repeat the read that far confirmed, but no longer the one before |
+| `a_note_is_lost_with_its_broker...` | Weaker, and mended: it ran only on disk, and now runs in memory too |
+| `its_neighbour_goes_back`, `test_a_read_goes_wrong_without` | The mutations were tried only on the usual get. They are now caught on all three ways |
+| The other holds of `Noted` and `Receipts`; `a_consumer_waits_on_its_route...`, `source_has_rotted...`, `ranks_write_slots...`, `_freeze_and_fail_over`; the changed mutations | As strict: the referee is the same, and each mutation is caught |
+| `both_holders_are_replaced_in_mid_window...` | As strict. A wrong mean is what its rule prevents |
+| `test_an_interrupt_does_not_hide_that_a_replay_differs` | As strict: either of two places will do, but the sweep must now pass the call's end |
+| `test_a_get_that_fails_after_its_frame_is_built_leaves_its_array` | The same demand, of an array that takes a copy. A new test covers one that is built in place |
+| `test_calls_that_are_broken_off.py`, `test_interrupts_on_rare_ways.py`, the cut-off rank, `test_a_put_returns_only_once...` | The same demands |
+| The users of `tests/visible_writes.py` | As strict on the writer's steps. Of the C write's errors, a moved file and a bad descriptor are tested. Its retry without `O_DIRECT` is not |
+| `test_lent_bodies.py`, `lent-frames` | As strict. The first now runs with and without a line |
+| `protocol/cases.py` | Without `SYNCED`, five of the six moved variants break nothing, and `far_unasked` meets another assertion. The synced cases have smaller bounds than before. Run once with the old ones (two failovers; three lives; two interrupts), they hold |
