@@ -227,3 +227,6 @@ A tester (a model) who had written none of these read each beside its old form. 
 | The users of `tests/visible_writes.py` | As strict on the writer's steps. Of the C write's errors, a moved file and a bad descriptor are tested. Its retry without `O_DIRECT` is not |
 | `test_lent_bodies.py`, `lent-frames` | As strict. The first now runs with and without a line |
 | `protocol/cases.py` | Without `SYNCED`, five of the six moved variants break nothing, and `far_unasked` meets another assertion. The synced cases have smaller bounds than before. Run once with the old ones (two failovers; three lives; two interrupts), they hold |
+| `test_a_shard_that_leaves_a_slow_holder_serves_while_its_backlog_is_copied` | The order is reversed on purpose, and the copy must now end. Like the old test, it checks only the order in the logs. `tests/runs/test_backlogs.py` checks that puts go on meanwhile |
+| `test_a_region_across_the_seam_has_the_sources_own_cells` | Changed on purpose, and as strict: all 15 cells are compared, and the mesh's land must be missing |
+| `test_vector_gained_in_a_window.py` | The same demands, of the function that now makes the gain |
