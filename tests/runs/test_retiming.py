@@ -170,6 +170,17 @@ def test_an_edit_that_would_drop_an_open_mean_is_refused(story):
         edit(run, text(10, {"in": {"reduce": "max", "every": 100}})).up()
 
 
+def test_so_is_one_whose_next_window_would_begin_before_the_run(story):
+    job(run := story(before := text(10, {"in": MEAN | {"every": 10}})), 60)
+    run.down()
+    after = text(10, {"in": MEAN | {"every": 100, "lag": 20}})
+    with pytest.raises(ConfigError, match="would hold the puts from t=60, before t=90"):
+        edit(run, after).up()
+    job(edit(run, before).up(), 120)
+    run.down()
+    assert job(edit(run, after).up(), 240) == {"in": [(200, 120, 180, 150)]}
+
+
 def test_only_another_initial_file_answers_the_reads_that_a_longer_lag_lacks(story, tmp_path):
     (tmp_path / "later").mkdir()
     first, later = (str(initial_file(tmp_path / d, [v])) for d, v in (("", -1), ("later", -2)))

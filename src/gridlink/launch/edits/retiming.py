@@ -70,6 +70,8 @@ class Retiming:
             marked = replace(
                 part.input, first_read=first, windows=tuple(windows) if saved else UNSET
             )
+            if is_kin and part.reduced:
+                self._refuse_skip(olds[part.key], part, replace(part, input=marked).puts_in(first))
             self._marked[part.key], self.resumes[part.key] = marked, resume
             self.origins[part.key] = {t: s.origin for t, s in saved.items() if s.origin is not None}
         for part in olds.values():
@@ -140,6 +142,16 @@ class Retiming:
                     "edited input could take its saved steps. First let a job end with that read, "
                     "or drop them by giving the edited input a new name."
                 )
+
+    def _refuse_skip(self, old: Coupling, new: Coupling, first_puts: tuple[int, int]) -> None:
+        """Puts that are still to come must count too, if the old input would have had them."""
+        owed = max(self._unput(new), old.puts_in(self._level.reads[old.key].next)[0])
+        if old.reduced and (skipped := round_up(new.output.every, owed)) < first_puts[0]:
+            raise ConfigError(
+                f"no read of the edited {new.key} would hold the puts from t={skipped}, before "
+                f"t={first_puts[0]}. Make the edit after a later job, or pass over them by giving "
+                "the edited input a new name."
+            )
 
     def _note_gap(self, old: Coupling, new: Coupling, resume: int, first: int) -> None:
         gap = f"no steps were kept for the reads of {new.key} from t={resume}, before t={first}"
