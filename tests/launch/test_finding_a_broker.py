@@ -29,7 +29,7 @@ def test_of_a_thousand_cards_a_rank_opens_a_few(start_run, monkeypatch):
         )
     opened, card = [], RunFolder.card
     monkeypatch.setattr(RunFolder, "card", lambda *both: opened.append(both[0]) or card(*both))
-    locator = RunLocator(run.folder, RunManifest(run=None, seeds=["host0:1"]))
+    locator = RunLocator(run.folder, RunManifest(run=None, seeds=["seed:1"]))
     assert locator.address(0) == f"{socket.gethostname()}:1" and locator.home == "b617"
     assert len({locator.address(attempt) for attempt in (1, 2, 3)}) == 3
     assert 0 < sum(folder.path == run.folder.path for folder in opened) < 12
