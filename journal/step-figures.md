@@ -1,7 +1,92 @@
 # The step's figures
 
-Four sittings, each on a fresh virtual machine with 32 AMD EPYC cores, the latest first. [Performance](../docs/performance.md)
-has the commands, and the figures of C and D. Times are in ms, and every run is given, in order. No checked value was wrong.
+Six sittings, each on a fresh virtual machine with 32 AMD EPYC cores, the latest first. [Performance](../docs/performance.md)
+has the commands, and the figures of E and F. Times are in ms, and every run is given, in order. No checked value was wrong.
+
+## Sittings E and F: the step on grants
+
+E timed bb617a8 and 0.5.0 (868b368) in turns. F timed 41368e1, 0.5.0 and YAC over TCP in turns. No turn was a warm-up.
+0.5.0 ran its own benchmarks, except that its Python ran bb617a8's `critical_path` and `working`. After E the digest writer began to use
+`statx`, and a get's messages were no longer encoded once. Neither change showed in the whole job when it was timed alone.
+
+| Seconds that the cores waited for the host | The new code's turns | 0.5.0's turns |
+| --- | --- | --- |
+| E, in turns of 187 to 225 s | 25, 7, **546** | 12, 16, 37 |
+| F, in turns of 333 to 393 s with YAC, and 34 to 46 s for 0.5.0 | 16, 3, 4 | **81**, 0.7, 0.5 |
+
+So the new code's third turn in E was disturbed, and 0.5.0's first in F. Both count.
+
+| Measure | New | Against | Its runs | Ratio of medians | Side by side | Must | Aim |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Whole job, 977 ranks, F | 80.9, 77.6, 76.4 | YAC | 59.3, 51.4, 58.9 | 1.32 | 1.36, 1.51, 1.30 | 0.9: **missed** | 0.5 |
+| The same, recovering together, F | 62.8, 59.1, 62.7 | YAC | The same | 1.06 | 1.06, 1.15, 1.06 | 0.75: **missed** | 0.5 |
+| Whole job, 29 ranks, F | 31.9, 29.8, 32.3 | YAC | 34.9, 29.5, 26.4 | 1.08 | 0.91, 1.01, 1.22 | 1.0: **missed**, within YAC's range | 0.75 |
+| `small`, p50, F | 3.80, 3.59, 3.72 | YAC | 1.84, 1.46, 1.27 | 2.55 | 2.07, 2.46, 2.93 | 3.3: met | 1.5 |
+| `strips`, p50, F | 47.38, 47.11, 49.84 | YAC | 219.66, 206.97, 203.26 | 0.229 | 0.216, 0.228, 0.245 | 0.2: **missed** | 0.12 |
+| Critical path, added p50, E | 11.97, 12.81, 17.05 | 0.5.0 | 18.07, 18.39, 17.53 | 0.71 | 0.66, 0.70, 0.97 | 0.33: **missed** | 0.15 |
+| Processor time with working models, E | 3739, 3686, 4311 | 0.5.0 | 6413, 4502, 4279 | 0.83 | 0.58, 0.82, 1.01 | 0.4: **missed** | 0.25 |
+| `blocks --out`, p50, E | 56.18, 51.45, 68.35 | `blocks` | 51.59, 48.28, 66.60 | 1.09 | 1.09, 1.07, 1.03 | 1.0: **missed** | 0.9 |
+
+One must of eight is met, and no aim. The disturbed turn changes no verdict. [Where the step goes](where-the-step-goes.md) has the whole job's profile and roofline.
+
+The whole job takes no checkpoint under either recovery. The working models had steps of 0.5 s, not the default 1 s, so that 48 steps and their checkpoint fitted each turn.
+
+### Against 0.5.0
+
+| | New | 0.5.0 | Ratio of medians |
+| --- | --- | --- | --- |
+| Whole job, 977 ranks | Above | 160.9, 112.0, 108.1 | 0.69 |
+| Whole job, 29 ranks | Above | 39.0, 38.7, 40.8 | 0.82 |
+| `small`, p50 | Above | 9.26, 8.90, 8.53 | 0.42 |
+| `small`, p99 | 5.75, 5.80, 5.71 | 18.08, 13.88, 12.88 | 0.41 |
+| `blocks`, p50 | Above | 70.77, 72.13, 71.71 | 0.72 |
+| `blocks`, p99 | 62.96, 60.32, 82.67 | 81.21, 80.49, 87.28 | 0.78 |
+| `blocks --out`, p50 | Above | 96.16, 101.72, 96.28 | 0.58 |
+| `blocks --out`, p99 | 65.57, 60.61, 86.22 | 109.09, 110.77, 104.66 | 0.60 |
+| `dense`, p50 | 63.24, 58.97, 122.47 | 83.37, 84.20, 92.58 | 0.75 |
+| `dense`, p99 | 73.73, 69.46, 151.27 | 117.47, 104.37, 120.36 | 0.63 |
+| Critical path, added mean | 13.63, 14.79, 16.68 | 19.63, 19.33, 18.54 | 0.77 |
+| Critical path, added p99 | 25.24, 27.98, 29.35 | 34.02, 31.37, 29.12 | 0.89 |
+| Critical path, ranks' processor time | 218, 231, 233 | 223, 242, 227 | 1.02 |
+| Working models, ranks' processor time | 1561, 1561, 1786 | 2603, 1709, 1628 | 0.91 |
+| The brokers' | 2178, 2124, 2526 | 3809, 2794, 2651 | 0.78 |
+| At rest | 261, 292, 328 | 331, 316, 293 | 0.92 |
+| Overhead, % | 32 ± 29, 35 ± 36, 42 ± 42 | 51 ± 29, 42 ± 36, 41 ± 39 | |
+| Its null control, % | 0.43, −0.22, −2.36 | −0.38, 0.14, −0.06 | |
+| Its known 2% | 1.35, 1.06, 0.76 | 1.30, 1.66, 1.59 | |
+
+### What may not get worse
+
+| | New | 0.5.0 | Verdict |
+| --- | --- | --- | --- |
+| Set-up of `small`, s | 0.419, 0.414, 0.367 | 0.358, 0.331, 0.335 | **Worse**, by 0.08 s |
+| Of `blocks` | 1.050, 0.965, 1.390 | 0.927, 0.951, 0.928 | **Worse**, by 0.12 s |
+| Of `blocks --out` | 1.073, 0.975, 1.419 | 0.957, 1.035, 0.909 | **Worse**, by 0.12 s, but the ranges overlap |
+| Of `dense` | 1.251, 1.132, 2.170 | 1.220, 1.253, 1.498 | The same |
+| A rank's growth in `blocks`, MB | 7.71, 7.58, 7.81 | 8.56, 8.42, 8.47 | Better |
+| In `dense` | 6.09, 6.10, 6.19 | 5.87, 6.07, 5.96 | **Worse**, by 2% |
+| Killed: the stall at the first loss/the second, s | 0.29/0.13, 0.27/0.21, 0.53/0.31 | 0.15/0.30, 0.27/0.41, 0.35/0.34 | The same |
+| Until two copies | 0.39/0.15, 0.48/0.49, 0.49/0.50 | 0.16/0.16, 0.41/0.16, 0.21/0.16 | **Worse**, by about one poll of 0.25 s |
+| Frozen: the stall | 1.60/1.46, 0.76/1.38 | 1.69/1.43, 1.50/1.50, 1.57/1.36 | The same |
+| Until two copies | 1.61/1.76, 1.57/1.64 | 1.64/1.60, 1.53/1.58, 1.58/1.56 | Within a poll |
+
+The causes were not sought. The disturbed turn had no time left for its frozen broker.
+
+### Other figures of F
+
+| | Runs |
+| --- | --- |
+| Processor time in ranks + brokers, 977 ranks | 1218 + 906, 1187 + 907, 1168 + 889 |
+| Recovering together | 1126 + 758, 1081 + 742, 1098 + 756 |
+| 29 ranks | 321 + 236, 318 + 225, 326 + 229 |
+| `small --tls`: p50; p99; set-up, s | 6.54, 6.18, 6.14; 8.66, 8.28, 7.88; 0.485, 0.422, 0.378 |
+| YAC's `small`: p99; set-up, s | 2.29, 1.68, 1.66; 1.153, 1.067, 1.041 |
+| `strips`: p99; set-up, s | 53.38, 57.79, 72.38; 0.927, 0.906, 0.995 |
+| YAC's `strips`: p99; set-up, s | 235.94, 282.92, 255.66; 20.15, 16.39, 19.15 |
+| A rewind, once | 0.95 s stopped, and 1.42 s through brokers just started. The p50 of 11 exchanges was 76.6 before and 71.7 after |
+
+Not measured in E or F: `fat`, YAC's `blocks`, 0.5.0's `strips` and TLS, `durability = "disk"` and the other wide cases, 128 ranks for each broker,
+a lost coordinator, brokers' memory, and Fortran and C. [Native lines](native-lines.md) has TLS and `disk` at earlier commits.
 
 ## Sittings C and D: the finished step
 
@@ -60,7 +145,7 @@ The limit is 1.25. The medians meet it. One of the twelve pairs does not: the se
 
 ### The wide cases, D
 
-`benchmarks.wide --runs 1`, in each turn. The manual gives each p50 over that of `blocks` in the same turn.
+`benchmarks.wide --runs 1`, in each turn.
 
 | Case | p50 | Worst | Processor time |
 | --- | --- | --- | --- |
