@@ -26,3 +26,15 @@ A producer that closes plainly and then crashes has already told its readers. Th
 
 A supervisor's requests are numbered, since a late copy would void the close of the next life. What it has said of exits
 holds only within a generation: after a cold start, the next job's supervisor on that machine may not have spoken yet.
+
+## Restarts that went round
+
+Under `--share`, each machine looked for the readers that its own ranks had misled. When the ocean crashed after its close,
+the atmosphere's machine heard last. By then the ocean's next life had caught up, and was restarted for having perhaps seen
+the atmosphere's close. No answer was wrong, but nothing bounded the rounds. A paused supervisor shows it every time.
+
+| Option | Verdict |
+| --- | --- |
+| Announce the readers first | No. Their next lives could then see the producer's close |
+| Note who was really told `EndOfStream` | No. It would have to survive a failover, on the get's path |
+| **One announcement restarts the crashed component and all that it entails** | Built. No life of that group can have seen a close of another's |

@@ -3,7 +3,7 @@
 import logging
 import secrets
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from math import inf
 from typing import Any, Literal
@@ -194,12 +194,13 @@ def restart(
     seen: int,
     timeout: float,
     whole: bool = False,
+    along: Collection[str] = (),
 ) -> int:
     """Have the other machines restart their ranks of it too. Gives its count of restarts.
 
     Unless `whole`, that is only for a component with checkpoints.
     """
-    request = m.Restart(1, component, seen, card.name, card.machine, whole)
+    request = m.Restart(1, component, seen, card.name, card.machine, whole, list(along))
     counts: dict[str, int] = _ask(folder, request, timeout).counts
     return counts[component]
 

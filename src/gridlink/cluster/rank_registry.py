@@ -373,14 +373,20 @@ class RankRegistry:
             return refusal(restart, f"The run has no component {component}.")
         count = view.components[component].restarts
         if (view.specs[component].checkpoint_every or restart.whole) and restart.seen >= count:
-            ranks = self.ranks(component)
-            self._note_lives(component, replaced=range(len(ranks.lives)))
-            ranks.lives, ranks.marks = [life + 1 for life in ranks.lives], {}
-            for rank in range(len(ranks.lives)):
-                self._recalled.setdefault((component, rank), self._brokers.ticks)
-            self._records.write(f"ranks/{component}", ranks)
-            self._change(component, restarts=count + 1)
+            group = [name for name in (*restart.along, component) if name in view.specs]
+            for name in group:
+                self._recall(name, group)
         return m.GetRestartCountsReply(restart.ticket, view.restarts())
+
+    def _recall(self, component: str, group: list[str]) -> None:
+        ranks = self.ranks(component)
+        self._note_lives(component, replaced=range(len(ranks.lives)))
+        ranks.lives, ranks.marks = [life + 1 for life in ranks.lives], {}
+        for rank in range(len(ranks.lives)):
+            self._recalled.setdefault((component, rank), self._brokers.ticks)
+        self._records.write(f"ranks/{component}", ranks)
+        count = self._view.components[component].restarts
+        self._change(component, restarts=count + 1, restarted_with=group)
 
     def begin_job(self, request: m.BeginJob) -> m.Reply:
         try:

@@ -76,9 +76,11 @@ class Launcher(ABC):
                 crash, "Its command starts its own ranks, and needs `starts_ranks = true`."
             )
 
-    def announce_restart(self, component: str, whole: bool = False) -> None:  # noqa: B027
+    def announce_restart(  # noqa: B027
+        self, component: str, whole: bool = False, along: Collection[str] = ()
+    ) -> None:
         """Tasks of the component are about to start again, which other launchers may need to
-        know. With `whole`, all of its tasks are."""
+        know. With `whole`, all of its tasks are. So are all those of `along`."""
 
     def announce_relaunch(self, tasks: Iterable[Task], timeout: float, job: bool = False) -> None:
         """These are about to be ended or started, so the closes of their present lives are void.

@@ -6,7 +6,7 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from math import inf
 
@@ -209,12 +209,14 @@ class PerMachineLauncher(Launcher):
                 return each
         return None
 
-    def announce_restart(self, component: str, whole: bool = False) -> None:
+    def announce_restart(
+        self, component: str, whole: bool = False, along: Collection[str] = ()
+    ) -> None:
         """A count that another machine has raised is left for `restarted_elsewhere` to find."""
         if not (whole or self.run.components[component].checkpoint_every):
             return
         seen = self._restarts.get(component, self._heard_restarts.get(component, 0))
-        count = admin.restart(self.folder, self._card, component, seen, self.run.lost, whole)
+        count = admin.restart(self.folder, self._card, component, seen, self.run.lost, whole, along)
         if component in self._components:
             self._restarts[component] = count
 

@@ -57,6 +57,7 @@ _LEAST_PATIENCE = 20.0
 """For a coordinator, as a rank that joins has."""
 _PARTING_PATIENCE = 3.0
 """For a coordinator to hear that the tasks are being ended for good."""
+_MISLED = "Restarting %s, which may have seen %s close."
 
 
 def run(
@@ -456,7 +457,7 @@ class _Supervisor:
             tries = self._tries.counts[crash.task]
             log.warning("%s. Restarting %s (%d of %d).", crash, what, tries, self._restarts)
         for component in {task.component for task in restarting}:
-            self._ask(partial(self._launcher.announce_restart, component))
+            self._announce_restart(component)
         for component in self._launcher.restarted_elsewhere():
             log.warning("Restarting %s, whose ranks on another machine start again.", component)
             restarting |= dict.fromkeys(self._tasks_of(component))
@@ -468,6 +469,18 @@ class _Supervisor:
             self._go_back("The run recovers together. Rewound", needed=True)
         elif not self._roll_back():
             self._restart(list(restarting))
+
+    def _announce_restart(self, component: str) -> None:
+        """With all that it has misled, or other machines would find them one by one.
+
+        By then its next life could have seen their closes, and would have to restart once more.
+        """
+        launcher, along = self._launcher, {}
+        if launcher.run.components[component].checkpoint_every and not launcher.starts_all:
+            along = self._false_ends.restarting_along(self._status(), component)
+        for reader, producer in along.items():
+            log.warning(_MISLED, reader, producer)
+        self._ask(partial(launcher.announce_restart, component, along=along))
 
     def _roll_back(self) -> bool:
         """If both copies of some steps are gone. Even tasks that had finished put theirs again."""
@@ -528,7 +541,7 @@ class _Supervisor:
             if not (spec.command and spec.can_restart):
                 raise self._ended_falsely(producer, reader)
             if not (spec.checkpoint_every and reader in self._launcher.ranks(restarting)):
-                log.warning("Restarting %s, which may have seen %s close.", reader, producer)
+                log.warning(_MISLED, reader, producer)
                 self._ask(partial(self._launcher.announce_restart, reader, whole=True))
         return [task for reader in readers for task in self._tasks_of(reader)]
 

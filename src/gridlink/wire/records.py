@@ -302,6 +302,8 @@ class ComponentRecord(Struct, frozen=True, kw_only=True):
     """For each input, the first read that this change kept for the cells of all its ranks."""
     restarts: int = 0
     """When it rises, every machine with a share of its ranks starts them again."""
+    restarted_with: list[str] = []
+    """The components of its last restart. Their next lives cannot have seen its closes."""
     detached: bool = False
     detached_ranks: frozenset[int] = frozenset()
     """Those that have detached themselves, for good. The last of them detaches the component."""

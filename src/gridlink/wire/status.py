@@ -95,6 +95,7 @@ class ComponentStatus(Struct, kw_only=True):
     time: int | None
     """The model time of its slowest rank's last put or get."""
     restart_time: int = 0
+    restarted_with: list[str] = []
     detached: bool = False
     guest: bool = False
 

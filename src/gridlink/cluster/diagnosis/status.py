@@ -61,6 +61,7 @@ def overview(
                 joined=sum(rank.state != "absent" for rank in ranks),
                 time=min(times, default=None),
                 restart_time=view.restart_time(name),
+                restarted_with=record.restarted_with,
                 detached=record.detached,
                 guest=record.guest is not None,
             )

@@ -10,15 +10,35 @@ from gridlink.wire.status import RankStatus, Status
 
 class FalseEnds:
     def __init__(self, run: RunSpec) -> None:
-        self._couplings = ClusterMetadata(run).couplings.values()
+        self._specs, self._couplings = run.components, ClusterMetadata(run).couplings.values()
         self._seen: set[tuple[str, int, int]] = set()
         """The lives that have been replaced. A later close of one is void, and misleads nobody."""
 
-    def misled(self, status: Status, producer: str, ranks: Collection[int]) -> Iterator[Coupling]:
-        """By these ranks, which are to restart. A reader that closed further back chose to."""
+    def misled(self, status: Status, producer: str, ranks: Collection[int]) -> list[Coupling]:
+        """By these ranks, which are to restart."""
         own = [rank for rank in _ranks_of(producer, status) if rank.rank in ranks]
-        ended = [r for r in own if r.ended and (producer, r.rank, r.life) not in self._seen]
+        found = list(self._misled(status, producer, own))
         self._seen.update((producer, rank.rank, rank.life) for rank in own)
+        if not self._specs[producer].checkpoint_every:  # Not every restart of it is recorded.
+            return found
+        spared = next(each.restarted_with for each in status.components if each.name == producer)
+        return [coupling for coupling in found if coupling.consumer not in spared]
+
+    def restarting_along(self, status: Status, first: str) -> dict[str, str]:
+        """The readers that a restart of all of `first` entails, each with who misled it."""
+        along, producers = {}, [first]
+        for producer in producers:
+            closed = [rank for rank in _ranks_of(producer, status) if rank.state == "closed"]
+            for coupling in self._misled(status, producer, closed):
+                spec = self._specs[reader := coupling.consumer]
+                if reader not in producers and spec.command and spec.can_restart:
+                    along[reader] = producer
+                    producers.append(reader)
+        return along
+
+    def _misled(self, status: Status, producer: str, own: list[RankStatus]) -> Iterator[Coupling]:
+        """A reader that closed further back chose to."""
+        ended = [r for r in own if r.ended and (producer, r.rank, r.life) not in self._seen]
         detached = {component.name for component in status.components if component.detached}
         for coupling in self._couplings if ended else ():
             if coupling.producer != producer or coupling.consumer in detached:

@@ -205,6 +205,8 @@ class Restart(Request):
     machine: str
     whole: bool = False
     """All its ranks start again, though it takes no checkpoints."""
+    along: list[str] = []
+    """Readers that may have seen a close. They restart in the same moment, on every machine."""
 
 
 class GetRestartCounts(Request):
