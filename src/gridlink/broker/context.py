@@ -10,8 +10,9 @@ from gridlink.broker.state.blob import MemoryBudget
 from gridlink.broker.subscriptions import Subscriptions
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.env import Env, Peer, Timer
-from gridlink.wire.messages import EpochFailed, Message
+from gridlink.wire.messages import EpochFailed, Message, ProbeRarely
 from gridlink.wire.records import Holder
+from gridlink.wire.sockets import SILENCE
 
 log = logging.getLogger(__name__)
 
@@ -20,6 +21,9 @@ ShardEndpoint = tuple[Peer, int]
 Line = Literal["data", "control", "totals", "backlog"]
 """Two brokers have a connection for each. So heartbeats never wait behind data, nor a step's
 bundles and credit behind a day's totals, which may be a hundred times as long."""
+_PROBES_A_SECOND = 25
+"""By a broker's kernel, of its idle connections to other shards' holders."""
+_RAREST_PROBE = 20
 
 
 class Context:
@@ -44,7 +48,16 @@ class Context:
         peer = self._peers.get((holder.life, line))
         if peer is None or peer.closed:
             peer = self._peers[holder.life, line] = self.env.dial(holder.address)
+            if line != "control" and (seconds := self.probe_every) >= SILENCE:
+                peer.probe_rarely(seconds)
+                peer.send(ProbeRarely(seconds))
         return peer
+
+    @property
+    def probe_every(self) -> int:
+        """Among hundreds of connections, one is always late, and redialling makes others late."""
+        seconds = len(self.view.placements) // _PROBES_A_SECOND
+        return int(min(seconds, _RAREST_PROBE, self.view.spec.lost / 3))
 
     def endpoint(
         self, shard: str, end: Literal["far", "near"], line: Line = "data"

@@ -5,6 +5,7 @@ Time is counted in the coordinator's own ticks, so that its own pauses convict n
 
 import logging
 import re
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -40,6 +41,9 @@ _MACHINES_A_TICK = 10
 """A run of 1,000 waits 10 s for a machine that it knows to be missing, and nobody suspects."""
 _HEIR_TICKS = 100
 """For a spare to come in, though the broker that it was to replace is back. Later it is refused."""
+_UNREST_TICKS = 150
+"""For which a broker's silence or exit counts as recent."""
+_USUAL_LOSSES, _RESPITE_A_LOSS, _LONGEST_RESPITE = 3, 0.5, 8.0
 _LEAST_ROOM = 1 << 20
 _REFUSALS = 32
 """How many answers to drains are remembered."""
@@ -101,6 +105,8 @@ class Membership:
         self._missed: set[int] = set()
         self._dead: set[int] = set()
         self._silent_since: dict[int, int] = {}
+        self._losses: deque[int] = deque()
+        """The recent ticks at which brokers fell silent or left."""
         self.hung_up: set[int] = set()
         """The lives whose connections to this coordinator have ended."""
         self.shunned: set[int] = set()
@@ -196,7 +202,7 @@ class Membership:
             self._missed.add(broker.holder.life)
             self.hung_up.add(broker.holder.life)
             if not broker.silent:
-                self.begin_silence(broker.holder.life)
+                self._lose(broker)
             self.changed = True
 
     def hear(self, broker: Broker) -> None:
@@ -207,6 +213,20 @@ class Membership:
 
     def begin_silence(self, life: int) -> None:
         self._silent_since[life] = self.ticks
+
+    def _lose(self, broker: Broker) -> None:
+        self.begin_silence(broker.holder.life)
+        self._losses.append(self.ticks)
+
+    @property
+    def respite(self) -> float:
+        """The seconds for which an absent broker keeps its shards.
+
+        When many go at once, the run is more likely overloaded, or being ended, than broken.
+        Moves would add to the load, or heap all shards on the last brokers to leave.
+        """
+        excess = max(0, len(self._losses) - _USUAL_LOSSES) if len(self.known) > FEW else 0
+        return min(excess * _RESPITE_A_LOSS, _LONGEST_RESPITE)
 
     def silence(self, life: int) -> float:
         """The seconds for which an absent broker's machine has given no sign."""
@@ -364,7 +384,10 @@ class Membership:
             if not broker.silent and (unanswered or unheard):
                 log.warning("broker %s has gone silent", broker.holder.name)
                 broker.silent = self.changed = True
-                self.begin_silence(broker.holder.life)
+                self._lose(broker)
+        self.changed |= self.respite > 0
+        while self._losses and ticks - self._losses[0] > _UNREST_TICKS:
+            self._losses.popleft()
         self._review_heirs()
         self.marks.tick(ticks)
         if self._quarrels:

@@ -44,6 +44,7 @@ class Placer:
     def __init__(self, view: ClusterMetadata, brokers: Membership, waited: bool) -> None:
         """`waited` says that a cold start has given missing brokers their time to return."""
         self._view, self._brokers, self._waited = view, brokers, waited
+        self._respite = min(brokers.respite, view.spec.lost / 4)
         placements = view.placements.values()
         self._load = Counter(h.name for p in placements for h in _guests(p))
         self._moving = sum(not (p.settled or p.lost or p.awaits) for p in placements)
@@ -53,7 +54,14 @@ class Placer:
         current = old.generation == self._view.run.generation
         if (old.lost and current) or any(map(self._brokers.awaited, (*old.holders, *old.complete))):
             return ""
+        if self._respite and current and any(map(self._may_return, old.holders)):
+            return ""
         return self._fault(old, broken) or self._flaw(old)
+
+    def _may_return(self, holder: Holder) -> bool:
+        brokers = self._brokers
+        is_absent = not (brokers.alive(holder) or brokers.gone(holder))
+        return is_absent and brokers.silence(holder.life) < self._respite
 
     def review(self, old: Placement, broken: bool) -> Placement | None:
         """The next epoch of a shard that needs one, if one can be had."""

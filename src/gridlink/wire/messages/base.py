@@ -36,6 +36,12 @@ class Pong(Message):
     life: int
 
 
+class ProbeRarely(Message):
+    """The sender's kernel checks this connection only so often, and so should the receiver's."""
+
+    seconds: Annotated[int, Meta(ge=0)]
+
+
 class Tunnel(Message):
     """All that follows on this connection, both ways, is passed on to the broker of this life."""
 
