@@ -117,8 +117,13 @@ def _exchanges(
     ms = 1e3 * models["exchange"][:, steps].max(axis=0)
     checkpoints = np.array(steps) % scenario.checkpoint_steps == 0
     ends = (models["ended"][:, step].max() for step in (steps.start - 1, steps.stop - 1))
-    span, busy = list(ends), scale_usage.COLUMNS.index("machine")
-    used = sum(np.ptp(np.interp(span, each[:, 0], each[:, busy])) for each in samples)
+    span = list(ends)
+
+    def in_a_step(name: str) -> float:
+        at = scale_usage.COLUMNS.index(name)
+        gains = [np.ptp(np.interp(span, each[:, 0], each[:, at])) for each in samples]
+        return float(np.sum(gains)) / len(steps)
+
     cost = ProcessorTime.of(scenario, records, steps)
     return {
         "exchange_ms_p50_p99": np.percentile(ms, [50, 99]),
@@ -129,8 +134,9 @@ def _exchanges(
         "exchange_cpu_ms_ranks_brokers_machines": [
             cost.ranks,
             cost.brokers,
-            1e3 * used / len(steps),
+            1e3 * in_a_step("machine"),
         ],
+        "exchange_tcp_resent_timeouts_probes": [in_a_step(n) for n in scale_usage.TCP_COUNTS],
     }
 
 

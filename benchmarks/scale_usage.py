@@ -10,7 +10,9 @@ import psutil
 from gridlink.apps.demo.synthetic import Floats
 from gridlink.apps.demo.usage import cpu_seconds
 
-COLUMNS = "time", "broker", "children", "launcher", "machine", "mib", "files"
+TCP_COUNTS = "RetransSegs", "TCPTimeouts", "TCPLossProbes"
+"""The machine's segments that were sent again, and the two timers that can prompt that."""
+COLUMNS = "time", "broker", "children", "launcher", "machine", *TCP_COUNTS, "mib", "files"
 """After the time, four of processor seconds. A voter's children include its etcd."""
 FILE = "usage.txt"
 _SAMPLE_SECONDS = 1.0
@@ -28,7 +30,7 @@ class Usage:
             self._next_sample = time.monotonic() + _SAMPLE_SECONDS
             with suppress(psutil.NoSuchProcess), open(self._file, "a") as file:
                 sizes = self._broker.memory_info().rss >> 20, self._broker.num_fds()
-                print(*self._seconds(), *sizes, file=file)
+                print(*self._seconds(), *_tcp_counts(), *sizes, file=file)
 
     def percent_over(self, seconds: float) -> list[float]:
         """The share of a core that the broker, its children, its launcher and the machine use."""
@@ -51,3 +53,11 @@ class Usage:
         children = np.nansum([cpu_seconds(child.pid) for child in self._children])
         broker, launcher = cpu_seconds(self._broker.pid), cpu_seconds(self._launcher)
         return np.array([time.time(), broker, children, launcher, busy])
+
+
+def _tcp_counts() -> list[str]:
+    """In these files a line of names comes before each line of numbers."""
+    text = Path("/proc/net/snmp").read_text() + Path("/proc/net/netstat").read_text()
+    rows = [line for line in text.splitlines() if line.startswith("Tcp")]
+    counts = dict(zip(" ".join(rows[::2]).split(), " ".join(rows[1::2]).split(), strict=True))
+    return [counts[name] for name in TCP_COUNTS]
