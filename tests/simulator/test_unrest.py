@@ -1,9 +1,13 @@
 """Many brokers of a large run are late at once, or leave at once."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from gridlink.broker import context
+from gridlink.broker.net.tunnel import Tunnels
 from gridlink.config.spec import RunSpec
+from gridlink.wire.records import Holder
 from tests.simulator.broker import Peer
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import Scenario, component
@@ -64,3 +68,18 @@ def test_with_many_partners_both_ends_probe_rarely_except_where_heartbeats_go(ma
     if many:
         monkeypatch.setattr(context, "_PROBES_A_SECOND", 0.01)
     play(crowd(), story)
+
+
+@pytest.mark.parametrize(("count", "digs"), [(3, True), (200, False)])
+def test_a_broker_that_has_lost_many_connections_is_slow_to_dig_tunnels(count, digs):
+    holders = [Holder(name=f"b{n}", life=n, address="", machine="") for n in range(count)]
+    view, env = Mock(placements={h.name: Mock(holders=[h]) for h in holders}), Mock()
+    tunnels = Tunnels(env, view, holders[0], Mock(), Mock())
+    for holder in holders[1:]:
+        tunnels.choose(holder.name, holder, Mock(closed=True))
+    for _ in range(50):
+        tunnels.tick()
+    assert env.dial.called == digs
+    for _ in range(100):
+        tunnels.tick()
+    assert env.dial.called

@@ -2,7 +2,6 @@
 
 import gc
 import logging
-from functools import partial
 from typing import Literal
 
 from gridlink.broker.net.tunnel import Tunnels
@@ -18,7 +17,7 @@ log = logging.getLogger(__name__)
 
 ShardEndpoint = tuple[Peer, int]
 """A connection to a shard's holder, and the epoch. What was said on one holds until it changes."""
-Line = Literal["data", "control", "totals", "backlog"]
+Line = Literal["data", "control", "totals", "backlog", "ping"]
 """Two brokers have a connection for each. So heartbeats never wait behind data, nor a step's
 bundles and credit behind a day's totals, which may be a hundred times as long."""
 _PROBES_A_SECOND = 25
@@ -41,8 +40,7 @@ class Context:
         """An ended epoch's parts refer to each other, and would keep its pieces in memory."""
         self._peers: dict[tuple[int, Line], Peer] = {}
         self.subscriptions = Subscriptions(env, view, self.tell)
-        probe = partial(self.peer, line="control")
-        self.tunnels = Tunnels(env, view, me, probe, self.subscriptions.follow)
+        self.tunnels = Tunnels(env, view, me, self._peer_to_ping, self.subscriptions.follow)
 
     def peer(self, holder: Holder, line: Line = "data") -> Peer:
         peer = self._peers.get((holder.life, line))
@@ -52,6 +50,9 @@ class Context:
                 peer.probe_rarely(seconds)
                 peer.send(ProbeRarely(seconds))
         return peer
+
+    def _peer_to_ping(self, holder: Holder) -> Peer:
+        return self.peer(holder, "ping" if self.probe_every >= SILENCE else "control")
 
     @property
     def probe_every(self) -> int:

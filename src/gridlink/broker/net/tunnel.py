@@ -19,6 +19,8 @@ log = logging.getLogger(__name__)
 
 PATIENCE = 10
 """The ticks that a holder has to answer in, and between one ping and the next."""
+_DOUBTS_A_ROUND = 16
+"""With each so many holders in doubt, all get as long again: tunnels would add to an overload."""
 
 
 @dataclass
@@ -90,8 +92,9 @@ class Tunnels:
         for holder in [holder for holder in self._direct if holder.life not in holders]:
             del self._direct[holder]
             self._settle(holder)
+        patience = PATIENCE * (1 + len(self._doubts) // _DOUBTS_A_ROUND)
         for holder, doubt in self._doubts.items():
-            rounds, left = divmod(doubt.ticks, PATIENCE)
+            rounds, left = divmod(doubt.ticks, patience)
             doubt.ticks += 1
             if left:
                 continue
