@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from math import inf
 
-from tests.simulator import backlogs, months, nemesis, sickness, together, tracing, variety
+from tests.simulator import backlogs, between, months, nemesis, sickness, together, tracing, variety
 from tests.simulator.clock import Breach
 
 KINDS = {
@@ -22,6 +22,7 @@ KINDS = {
     "traced": "the holders write digests, and native threads are late",
     "months": "checkpoints, windows and lags are months",
     "behind": "backlogs are copied slowly, behind the puts",
+    "between": "the ocean puts seldom, and is read between its puts",
 }
 MIX = [
     (),
@@ -48,6 +49,7 @@ def simulate(kinds, seed, trace=None):
     source = tracing if "traced" in kinds else source
     source = months if "months" in kinds else source
     source = backlogs if "behind" in kinds else source
+    source = between if "between" in kinds else source
     return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 
 

@@ -121,11 +121,13 @@ def _join_as_begun(
 
 
 def _serve(link: Link, data: ForcingData) -> None:
-    spec, last, ended = link.spec, min(data.last, (link.run.end or data.last + 1) - 1), set()
+    spec, ended = link.spec, set()
     reads = {name: coupling.input for name, coupling in link.couplings.items()}
 
     def calls(kind: int, name: str, first: int, every: Period) -> Iterator[tuple[int, int, str]]:
-        return ((t, kind, name) for t in due_times(every, first, last + 1))
+        end = spec.outputs[name].boundary(link.run.end) if kind == _PUT else link.run.end
+        stop = min(end or data.last + 1, data.last + 1)
+        return ((t, kind, name) for t in due_times(every, first, stop))
 
     def begins(kind: int, name: str) -> int:
         return max(link.next_time(name), link.couplings[name].first if kind == _GET else 0)
@@ -137,7 +139,7 @@ def _serve(link: Link, data: ForcingData) -> None:
     ]
     if every := spec.checkpoint_every:
         streams.append(calls(_CHECKPOINT, "", link.restart_time + 1, every))
-        if link.run.end == last + 1 and not link.run.end % every:
+        if 0 < link.run.end <= data.last + 1 and not link.run.end % every:
             streams.append(iter([(link.run.end, _CHECKPOINT, "")]))
     for t, kind, name in heapq.merge(*streams):
         if kind == _CHECKPOINT:

@@ -3,8 +3,7 @@
 from collections.abc import Mapping
 from typing import Any
 
-from gridlink.client.getting.input import Input
-from gridlink.client.getting.merged_input import MergedInput
+from gridlink.client.getting.between import AnyInput
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
 from gridlink.client.putting.output import Output
@@ -19,7 +18,7 @@ def require_due(
     spec: ComponentSpec,
     time: int,
     outputs: Mapping[str, Output],
-    inputs: Mapping[str, Input | MergedInput],
+    inputs: Mapping[str, AnyInput],
 ) -> None:
     """Raises UsageError unless a checkpoint is due, and every earlier put and get is made."""
     if not (every := spec.checkpoint_every):

@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike
 
 from gridlink.client.direct import Sender, callee
 from gridlink.client.frame import Frame
+from gridlink.client.getting.between import AnyInput, BetweenInput
 from gridlink.client.getting.input import Input
 from gridlink.client.getting.merged_input import MergedInput, PartInput
 from gridlink.client.getting.read_cursor import ReadCursor
@@ -33,7 +34,7 @@ from gridlink.client.net.poller import Poller
 from gridlink.client.net.session import Session
 from gridlink.client.offline.initial_budgets import AllCells, cells_of_all_ranks
 from gridlink.client.putting.output import Output
-from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
+from gridlink.config.coupling import BetweenCoupling, Coupling, MergedCoupling, gets_of
 from gridlink.config.cuts import ending_at
 from gridlink.config.earlier_fields import for_a_model
 from gridlink.config.history import in_history
@@ -303,13 +304,16 @@ def enter(
         begin = None if begins is None else begins.get(coupling.key, 0)
         return kind(session, ReadCursor(session, coupling, joined, word, begin), registration)
 
-    inputs: dict[str, Input | MergedInput] = {}
-    present = inputs_of({**run.components, component: spec}, component)
+    inputs: dict[str, AnyInput] = {}
+    present = gets_of({**run.components, component: spec}, component)
     for name, coupling in present.items():
         if isinstance(coupling, MergedCoupling):
             served = coupling.with_all_versions()
             parts = {part: opened(PartInput, each) for part, each in served.parts.items()}
             inputs[name] = MergedInput(served, parts, registration.grids[coupling.input.grid])
+        elif isinstance(coupling, BetweenCoupling):
+            shape = registration.grids[coupling.input.grid].places.shape
+            inputs[name] = BetweenInput(session, coupling, opened(Input, coupling.served), shape)
         else:
             inputs[name] = opened(Input, coupling.with_all_versions())
     outputs = {

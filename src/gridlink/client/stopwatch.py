@@ -4,8 +4,7 @@ from collections import deque
 from collections.abc import Sequence
 from math import inf
 
-from gridlink.client.getting.input import Input
-from gridlink.client.getting.merged_input import MergedInput
+from gridlink.client.getting.between import AnyInput
 from gridlink.client.net.session import Session
 from gridlink.client.putting.output import Output
 from gridlink.wire import messages as m
@@ -17,7 +16,7 @@ _RECENT = 12
 
 
 class Stopwatch:
-    def __init__(self, session: Session, flows: Sequence[Input | MergedInput | Output]) -> None:
+    def __init__(self, session: Session, flows: Sequence[AnyInput | Output]) -> None:
         self._session, self._now, self._flows = session, session.poller.now, flows
         self._in_calls = self._tell_at = 0.0
         self._first: tuple[float, int] | None = None
@@ -27,7 +26,7 @@ class Stopwatch:
         self._steps: deque[tuple[float, int]] = deque(maxlen=_RECENT + 1)
         """When a call first reached a model time. So they span whole steps."""
 
-    def account(self, began: float, time: int, input: Input | MergedInput | None = None) -> None:
+    def account(self, began: float, time: int, input: AnyInput | None = None) -> None:
         """A put has returned, or a get of this input."""
         now = self._now()
         self._in_calls += now - began
@@ -50,7 +49,7 @@ class Stopwatch:
         else:
             segment.show(timed)
 
-    def _leave_out(self, input: Input | MergedInput, seconds: float) -> None:
+    def _leave_out(self, input: AnyInput, seconds: float) -> None:
         """An input's first get waits for its producer to start and for a plan, not for a step."""
         self._unread.remove(input)
         self._in_calls, input.waited = self._in_calls - seconds, 0.0

@@ -57,7 +57,7 @@ def _starts(agreed: Changeover, coupling: Coupling, rewinds: Sequence[int]) -> d
     """No rank has made the reads after a rewind's cut, and a cut keeps the cells of all ranks."""
     latest = m.ANY
     for cut in rewinds[agreed.history :]:
-        whole_from = min(agreed.whole_from, coupling.first_from(cut))
+        whole_from = min(agreed.whole_from, coupling.first_from(coupling.output.boundary(cut)))
         latest = min(latest, max(coupling.first_after(cut), whole_from))
     return {revision: min(start, latest) for revision, start in sorted(agreed.starts.items())}
 

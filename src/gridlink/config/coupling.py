@@ -4,7 +4,7 @@ from bisect import bisect
 from collections.abc import Iterable, Mapping
 
 from msgspec import UNSET, Struct, UnsetType
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from gridlink.config.measures import whole_in
 from gridlink.config.spec import (
@@ -26,6 +26,7 @@ from gridlink.config.times.periods import (
     due_times,
     longest,
     next_due,
+    round_up,
 )
 from gridlink.config.vectors import vectors_of
 from gridlink.config.versions import as_version, version_at, with_all_versions
@@ -145,15 +146,35 @@ class Coupling(Struct, frozen=True):
 
     def first_after(self, cut: int) -> int:
         """The first read that the consumer makes again, when the run goes back to `cut`."""
-        if self.checkpoint_every:
-            return max(self.first, self.round_up(cut))
+        if self.checkpoint_every or self.input.read_every:
+            return max(self.first, self.first_at(cut))
         return self.first_forgotten(cut)
+
+    def first_at(self, time: int) -> int:
+        """The first read that a model needs, if it begins at that time."""
+        return time - time % self.input.every if self.input.read_every else self.round_up(time)
+
+    def unread_at(self, cut: int) -> int:
+        """The first read that a model has not needed, when it comes to the cut."""
+        if self.looks_ahead and cut > self.first:
+            return self.round_up(cut) + self.input.every
+        return max(self.first_after(cut), self.round_up(cut))
+
+    def needed_with(self, t: int) -> int:
+        """The first read that a rank may still need, once it has asked for the one at `t`."""
+        return max(min(t, self.first), t - self.input.every) if self.looks_ahead else t
+
+    @property
+    def looks_ahead(self) -> bool:
+        """Whether a rank makes each read before its model has come to that time."""
+        read = self.input
+        return bool(read.read_every) and any(f.between != "hold" for f in read.fields.values())
 
     def round_up(self, t: int) -> int:
         return next_due(self.input.every, t - 1)
 
     def exists(self, t: int) -> bool:
-        ended = 0 < self.output.end <= t - self.input.lag
+        ended = 0 < self.output.end <= self.needed_with(t) - self.input.lag
         return t % self.input.every == 0 and t >= self.first and not ended
 
     def window(self, t: int) -> tuple[int, int]:
@@ -286,8 +307,56 @@ class MergedCoupling(Coupling, frozen=True, kw_only=True):
         return _merged(self.name, self.merge, parts)
 
 
+class BetweenCoupling(Coupling, frozen=True, kw_only=True):
+    """An input with `between`, as its model sees it: `every` is the period of the gets."""
+
+    served: Coupling
+    rules: frozenset[str]
+
+    def each_part(self) -> list[Coupling]:
+        return [self.served]
+
+    def first_from(self, s: int) -> int:
+        return round_up(self.output.every, Coupling.first_from(self, s))
+
+    def served_reads(self, t: int) -> tuple[int, int]:
+        """The one at or before the get at `t`, and the last that this get needs."""
+        before = t - t % self.output.every
+        needs_next = "next" in self.rules or ("linear" in self.rules and t > before)
+        return before, before + self.output.every if needs_next else before
+
+    def window(self, t: int) -> tuple[int, int]:
+        before, last = self.served_reads(t)
+        return (last if self.rules == {"next"} else before) - self.input.lag, last - self.input.lag
+
+    def first_needing(self, s: int) -> int:
+        """The gets from this time on need the put at `s`, or a later one."""
+        if self.rules == {"hold"}:
+            return s + self.input.lag
+        return s + self.input.lag - self.output.every + ("next" not in self.rules)
+
+    def held_from(self, unread: int) -> int:
+        made = self.served_reads(unread - self.input.every)[1]
+        return self.served.held_from(made + self.output.every)
+
+
+def as_got(coupling: Coupling) -> Coupling:
+    """With the times of the model's gets."""
+    read = coupling.input
+    if not read.read_every:
+        return coupling
+    own = asdict(replace(coupling, input=replace(read, every=read.read_every, read_every=UNSET)))
+    rules = frozenset(str(field.between) for field in read.fields.values())
+    return BetweenCoupling(**own, served=coupling, rules=rules)
+
+
+def gets_of(components: Mapping[str, ComponentSpec], consumer: str) -> dict[str, Coupling]:
+    """One component's inputs by name, as its model knows them."""
+    return {name: as_got(each) for name, each in inputs_of(components, consumer).items()}
+
+
 def inputs_of(components: Mapping[str, ComponentSpec], consumer: str) -> dict[str, Coupling]:
-    """One component's inputs by name, as its model knows them: a merge's parts are one."""
+    """One component's inputs by name. A merge's parts are one."""
     spec = components[consumer]
     found = {name: _coupling(components, consumer, name) for name in spec.inputs}
     for name, merge in (spec.merges or {}).items():

@@ -83,6 +83,7 @@ def _leads(components: Mapping[str, ComponentSpec]) -> dict[tuple[str, str], flo
     wired, steps = couplings(components, all_versions=False).values(), defaultdict(set)
     for each in map(Coupling.at_longest, wired):
         held = each.held_from(every := longest(each.input.every))
+        held += every * each.looks_ahead
         overdue = each.overdue_from(0) if each.checkpoint_every else math.inf
         steps[each.consumer].add((each.producer, max(0, min(held, overdue))))
         steps[each.producer].add((each.consumer, every + each.input.lag))

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from graphlib import CycleError, TopologicalSorter
 from itertools import pairwise
 
-from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.coupling import BetweenCoupling, Coupling, as_got, couplings
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import ComponentSpec
 from gridlink.config.times.periods import Months, Period, longest, most_periods, round_up
@@ -37,7 +37,9 @@ class _Stream:
         for sibling in self.siblings:
             yield sibling.next + 1, sibling, "comes after"
         for partner in self.partners:
-            if self.coupling:
+            if isinstance(self.coupling, BetweenCoupling):
+                yield self.coupling.first_needing(partner.next), partner, "needs"
+            elif self.coupling:
                 yield partner.next + self.coupling.input.lag, partner, "needs"
             elif coupling := partner.coupling:
                 yield coupling.held_from(partner.next), partner, "is held by max_behind until"
@@ -55,7 +57,7 @@ class _Stream:
 def find_cycle(components: Mapping[str, ComponentSpec]) -> tuple[Coupling, str] | None:
     """The input to change, and a message that shows the ring."""
     inputs = couplings(components).values()
-    if not any(_looks_ahead(coupling) for coupling in inputs):
+    if not any(coupling.looks_ahead or _holds_back(coupling) for coupling in inputs):
         return None
     streams = _streams(components)
     periods = *(s.every for s in streams), *(c.checkpoint_every or 1 for c in inputs)
@@ -68,9 +70,16 @@ def find_cycle(components: Mapping[str, ComponentSpec]) -> tuple[Coupling, str] 
         TopologicalSorter(waits).prepare()
     except CycleError as error:
         ring: list[_Stream] = error.args[1][::-1]
-        culprit = next(s.coupling for s in ring if s.coupling and _looks_ahead(s.coupling))
         steps = "".join(f"\n    {a} {waits[a][b]} {b}" for a, b in pairwise(ring))
-        spec = culprit.input
+        for gets, puts in pairwise(ring):
+            if gets.coupling and puts in gets.partners and puts.next > gets.next:
+                return gets.coupling, (
+                    "`between` makes a get wait for a later put, so this run always ends in a "
+                    f'cycle of waits:{steps}\nGive this input between = "hold", or a lag of '
+                    f"{duration_text(puts.every)}."
+                )
+        culprit = next(s.coupling for s in ring if s.coupling and _holds_back(s.coupling))
+        spec = culprit.each_part()[0].input
         return culprit, (
             f"with a lag of {duration_text(spec.lag)} and max_behind = {spec.max_behind}, this run "
             f"always ends in a cycle of waits:{steps}\n"
@@ -79,9 +88,10 @@ def find_cycle(components: Mapping[str, ComponentSpec]) -> tuple[Coupling, str] 
     return None
 
 
-def _looks_ahead(coupling: Coupling) -> bool:
-    """Whether a put can wait for a get of a later time. Every ring has such a wait."""
-    return most_periods(coupling.input.every, coupling.input.lag) > coupling.input.max_behind
+def _holds_back(coupling: Coupling) -> bool:
+    """Whether a put can wait for a get of a later time. Every ring has that, or the reverse."""
+    served = coupling.each_part()[0].input
+    return most_periods(served.every, served.lag) > served.max_behind
 
 
 def _streams(components: Mapping[str, ComponentSpec]) -> list[_Stream]:
@@ -90,7 +100,7 @@ def _streams(components: Mapping[str, ComponentSpec]) -> list[_Stream]:
         for component, spec in components.items()
         for name, output in spec.outputs.items()
     }
-    for coupling in couplings(components).values():
+    for coupling in map(as_got, couplings(components).values()):
         puts = streams[coupling.producer, coupling.input.output]
         gets = _Stream(coupling.consumer, coupling.name, coupling.input.every, coupling.first)
         gets.coupling, gets.partners = coupling, [puts]

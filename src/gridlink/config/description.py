@@ -5,7 +5,7 @@ from typing import Any
 
 from msgspec import UNSET, to_builtins
 
-from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
+from gridlink.config.coupling import Coupling, MergedCoupling, gets_of
 from gridlink.config.cuts import cut_period
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import SCALARS, Conversion, FieldSpec, Levels, RunSpec, Vectors
@@ -41,7 +41,7 @@ def _component(run: RunSpec, name: str) -> Iterator[str]:
         kind = " as scalars" * (output.grid == SCALARS)
         yield f"  puts {label}{kind} every {duration_text(output.every)}: {', '.join(fields)}"
         yield from _vectors(output.vectors)
-    for label, coupling in inputs_of(run.components, name).items():
+    for label, coupling in gets_of(run.components, name).items():
         lines = _merge(coupling) if isinstance(coupling, MergedCoupling) else _input(coupling)
         yield f"  gets {label} every {duration_text(coupling.input.every)} {next(lines)}"
         yield from lines
@@ -116,6 +116,7 @@ def _input(coupling: Coupling) -> Iterator[str]:
             _field(f"= {field.source}", field.derived) if field.derived else "",
             _conversion(field.sent(output).units, field.conversion) if field.conversion else "",
             field.method * (len(methods) > 1),
+            f"{field.between} between puts" * bool(field.between),
             f"weighted by {field.weight_by}" * bool(field.weight_by),
             f"fill {field.fill}" * (field.fill is not UNSET),
         ]

@@ -182,6 +182,23 @@ def _refusals(stored: RunSpec, run: RunSpec, remasks: bool) -> Iterator[str]:
         for output in old.outputs.keys() & new.outputs.keys():
             pair = old.outputs[output], new.outputs[output]
             yield from _of_output(f"{key}.outputs.{output}", *pair)
+    yield from _of_reads_between_puts(stored, run)
+
+
+def _of_reads_between_puts(stored: RunSpec, run: RunSpec) -> Iterator[str]:
+    were, are = (couplings(_unmarked(each).components) for each in (stored, run))
+    for old, new in ((were[key], each) for key, each in are.items() if key in were):
+        key = f"components.{new.consumer}.inputs.{new.name}"
+        if (old.input.read_every or new.input.read_every) and old.input != new.input:
+            yield (
+                f"{key} has changed, and with `between` a read would mix steps from before and "
+                f"after the edit. {_NEW_NAME}"
+            )
+        elif old.output.ahead and not (has_same_sources(old, new) and has_same_times(old, new)):
+            yield (
+                f"{key} cannot change its source or times, since {old.producer}.{old.input.output} "
+                f"is put ahead for an input with `between`. {_NEW_NAME}"
+            )
 
 
 def _another_meaning(key: str, old: object, new: object) -> str:
@@ -190,6 +207,11 @@ def _another_meaning(key: str, old: object, new: object) -> str:
 
 
 def _of_output(key: str, old: OutputSpec, new: OutputSpec) -> Iterator[str]:
+    if old.ahead != new.ahead:
+        change = "gains its first" if new.ahead else "loses its last"
+        yield f"{key} {change} reader with `between`, which changes what cuts keep. {_NEW_NAME}"
+    elif old.ahead and old.every != new.every:
+        yield _another_meaning(f"{key}.every", old.every, new.every)
     if old.grid != new.grid:
         yield _another_meaning(f"{key}.grid", old.grid, new.grid)
     for name in old.fields.keys() & new.fields.keys():

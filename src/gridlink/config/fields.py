@@ -1,18 +1,23 @@
 """Reads the fields of an input: where each comes from, and in which units it is wanted."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from gridlink.config.derived import derived_field
 from gridlink.config.document import Table, as_text
 from gridlink.config.expressions import parse
 from gridlink.config.quantities import method_named
-from gridlink.config.spec import Conversion, FieldSpec, Fill, Method, OutputSpec, ReadField
+from gridlink.config.spec import Between, Conversion, FieldSpec, Fill, Method, OutputSpec, ReadField
 from gridlink.config.units import conversion, same_units
 from gridlink.util.wording import shown, suggestion
 
 MAX_FIELDS = 1024
+BETWEEN_ADVICE = (
+    'Use "linear" for a state, "next" for a mean that is dated at its end, or "hold" to keep the '
+    "last put."
+)
 
 
 def read_fields(table: Table, output: OutputSpec) -> dict[str, ReadField]:
@@ -25,6 +30,20 @@ def read_fields(table: Table, output: OutputSpec) -> dict[str, ReadField]:
         table.fail("fields", "names no field. Leave it out to read them all.")
     origin = table.text("from")
     return {n: _field(n, entry, origin, output, method, fill) for n, entry in entries.items()}
+
+
+def with_between(table: Table, fields: dict[str, ReadField]) -> dict[str, ReadField]:
+    """Each takes its own `between`, or else the input's. All have one, or none."""
+    entries = dict(table.named("fields", MAX_FIELDS, shorthand="from"))
+    own = {name: entry for name, entry in entries.items() if "between" in entry}
+    if "between" not in table and not own:
+        return fields
+    for name in () if "between" in table else sorted(fields.keys() - own.keys()):
+        entries[name].fail("", f'needs a `between`, as "{min(own)}" has one. {BETWEEN_ADVICE}')
+    return {
+        name: replace(field, between=own.get(name, table).choice("between", get_args(Between), ""))
+        for name, field in fields.items()
+    }
 
 
 def read_fill(table: Table, default: Fill = "none") -> Fill:
@@ -52,7 +71,7 @@ def _field(
     own = ("expr", "extensive") if "expr" in table else ("from", "difference", "expr")
     if "expr" in table and "from" in table:
         table.fail("expr", "takes the place of from. Remove one of them.")
-    table.allow(*own, "method", "units", "weight_by", "fill")
+    table.allow(*own, "method", "units", "weight_by", "fill", "between")
     derived: FieldSpec | UnsetType = UNSET
     converted: Conversion | UnsetType = UNSET
     if "expr" in table:

@@ -29,10 +29,10 @@ def in_history(run: RunSpec, rewinds: Sequence[int]) -> RunSpec:
 
 
 def _at_cut(part: Coupling, whole: Coupling, cut: int) -> InputSpec:
-    read = part.input
-    versions = tuple(replace(each, until=min(each.until, cut)) for each in read.versions or ())
-    first = whole.round_up(whole.soonest_read(cut))
-    unsaved = part.round_up(part.soonest_read(cut))
+    read, unput = part.input, max(each.output.boundary(cut) for each in whole.each_part())
+    versions = tuple(replace(each, until=min(each.until, unput)) for each in read.versions or ())
+    first = whole.round_up(whole.soonest_read(unput))
+    unsaved = part.round_up(part.soonest_read(part.output.boundary(cut)))
     return replace(
         read,
         versions=versions or UNSET,

@@ -8,7 +8,14 @@ from msgspec.structs import astuple
 
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.document import Table, as_name
-from gridlink.config.fields import MAX_FIELDS, input_fill, read_fields, read_fill
+from gridlink.config.fields import (
+    BETWEEN_ADVICE,
+    MAX_FIELDS,
+    input_fill,
+    read_fields,
+    read_fill,
+    with_between,
+)
 from gridlink.config.levels import lie_apart
 from gridlink.config.measures import whole_in
 from gridlink.config.quantities import distance, duration_text, interval
@@ -22,7 +29,7 @@ from gridlink.config.spec import (
     ReadField,
     Reduction,
 )
-from gridlink.config.times.periods import Interval, Months, Origin, divides
+from gridlink.config.times.periods import Interval, Months, Origin, Period, divides
 from gridlink.config.vectors import are_filled_alike, declared_vectors, read_vectors
 from gridlink.errors import ConfigError
 from gridlink.util.wording import shown, suggestion
@@ -36,19 +43,22 @@ def read_input(
     table.allow(
         *("from", "fields", "every", "lag", "reduce", "method", "normalize", "max_behind", "grid"),
         *("weights", "fill", "strays", "areas", "vectors", "budget", "initial", "delivery"),
-        *("strays_within", "merge"),
+        *("strays_within", "merge", "between"),
     )
     producer, output_name = source_of(table, components)
     output = components[producer].outputs[output_name]
-    fields = read_fields(table, output)
+    fields = with_between(table, read_fields(table, output))
     for key in _NEED_A_GRID if output.grid == SCALARS else ():
         if key in table:
             table.fail(key, f"{producer}.{output_name} has scalars, and this needs a grid.")
+    is_between = any(field.between for field in fields.values())
+    every = output.every if is_between else _multiple(table, "every", output, origin, output.every)
     spec = InputSpec(
         producer=producer,
         output=output_name,
         fields=fields,
-        every=_multiple(table, "every", output, origin, least=output.every),
+        every=every,
+        read_every=_divisor(table, output, origin) if is_between else UNSET,
         lag=_multiple(table, "lag", output, origin, least=0),
         reduce=table.choice("reduce", get_args(Reduction), "instant"),
         normalize=table.choice("normalize", ("covered", "cell"), "covered"),
@@ -64,7 +74,7 @@ def read_input(
         delivery=table.choice("delivery", ("auto", "direct", "bundled"), "auto"),
         strays_within=table.read("strays_within", distance, 0.0) or UNSET,
     )
-    if isinstance(spec.lag, Months) and not isinstance(spec.every, Months):
+    if isinstance(spec.lag, Months) and not isinstance(spec.read_every or spec.every, Months):
         table.fail(
             "lag",
             "months differ in length, so some puts would be read twice, and some never. Give the "
@@ -119,6 +129,18 @@ def _refuse_clashes(table: Table, spec: InputSpec, output: OutputSpec) -> None:
             )
         if not are_filled_alike(spec, (x, y)):
             table.fail("fields", f'"{x}" and "{y}" are one vector, so they must be filled alike.')
+    if spec.read_every and spec.reduce != "instant":
+        table.fail(
+            "reduce",
+            "a read with `between` has no window of puts to reduce. Have the producer put the "
+            f'{spec.reduce}, and read that with between = "next".',
+        )
+    if spec.read_every and spec.budget:
+        table.fail(
+            "budget",
+            "nothing is sent between two puts. Ask for the budget in a second input, at the "
+            "output's period.",
+        )
     if spec.strays_within and spec.strays == "drop":
         table.fail("strays_within", 'needs strays = "nearest".')
     if spec.reduce in ("min", "max") and any(field.weight_by for field in fields.values()):
@@ -311,12 +333,29 @@ def read_interval(table: Table, key: str, origin: Origin | None, default: Interv
     return table.read(key, lambda value: interval(value, origin), default)
 
 
+def _divisor(table: Table, output: OutputSpec, origin: Origin | None) -> Period:
+    given = read_interval(table, "every", origin, output.every)
+    if not (given and divides(given, output.every)):
+        table.fail(
+            "every",
+            f"with `between`, this must always divide {duration_text(output.every)}, the period of "
+            f"{table.text('from')}. {duration_text(given)} does not.",
+        )
+    return given
+
+
 def _multiple(
     table: Table, key: str, output: OutputSpec, origin: Origin | None, least: Interval
 ) -> Interval:
     given, period = read_interval(table, key, origin, least), output.every
     if divides(period, given) and (given or not least):
         return given
+    if least and given and divides(given, period):
+        table.fail(
+            key,
+            f"{table.text('from')} is put only every {duration_text(period)}. Give a multiple of "
+            f"that, or say with `between` what each field is between its puts. {BETWEEN_ADVICE}",
+        )
     if isinstance(given, Months) or isinstance(period, Months):
         remedy = "Put at a period that divides a day, or give this in days."
         table.fail(

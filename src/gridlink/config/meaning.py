@@ -38,6 +38,11 @@ def disagreement(spec: FieldSpec, units: str, standard_name: str) -> str:
     return ""
 
 
+def is_bearing(standard_name: str, units: str) -> bool:
+    is_direction = standard_name.endswith(("_from_direction", "_to_direction"))
+    return is_direction and units.lower().startswith("deg")
+
+
 def are_opposite(one: str, other: str) -> bool:
     """Whether two standard names count their quantities in opposite directions."""
     ours, theirs = set(_words(one)), set(_words(other))

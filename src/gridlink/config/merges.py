@@ -28,6 +28,10 @@ from gridlink.util.wording import shown
 
 MAX_PARTS = 32
 _SHARED = ("every", "normalize", "max_behind", "grid", "vectors", "delivery")
+_NOT_BETWEEN = (
+    "a merge takes no `between`, since its parts' shares are known only at their puts. Read that "
+    "output through an input of its own."
+)
 
 
 def read_merge(
@@ -35,6 +39,9 @@ def read_merge(
 ) -> tuple[MergeSpec, dict[str, InputSpec]]:
     if "from" in table:
         table.fail("merge", "takes the place of from. Remove one of them.")
+    for each in (table, *dict(table.named("merge", MAX_PARTS, shorthand="from")).values()):
+        if "between" in each:
+            each.fail("between", _NOT_BETWEEN)
     table.allow("merge", "fill", "initial", *_SHARED)
     tables = dict(table.named("merge", MAX_PARTS, shorthand="from"))
     if not tables:
@@ -96,6 +103,8 @@ def _refuse_unmergeable(table: Table, part: Coupling, so_far: list[Coupling]) ->
     first = so_far[0]
     if part.output.grid == SCALARS:
         table.fail("from", "scalars have no area, by which to merge them.")
+    if part.input.read_every:
+        table.fail("fields", _NOT_BETWEEN)
     if part.input.reduce not in ("instant", "mean"):
         table.fail("reduce", 'a part of a merge takes "instant" or "mean".')
     ours, theirs = part.fields, first.fields

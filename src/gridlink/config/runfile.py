@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from gridlink.config import extent, quantities
 from gridlink.config.coupling import couplings
-from gridlink.config.cuts import require_cuts, with_recovery
+from gridlink.config.cuts import own_program, require_cuts, with_recovery
 from gridlink.config.cycles import find_cycle
 from gridlink.config.document import MAX_BYTES, Document, Table, as_name, as_text
 from gridlink.config.fields import MAX_FIELDS
@@ -119,9 +119,17 @@ def guest(
     spec = _with_inputs(ComponentSpec(ranks=_ranks(table)), table, run.components, origin)
     if not spec.inputs:
         table.fail("inputs", 'give at least one, as in {"sea": {"from": "ocean.surface"}}.')
+    _refuse_between(spec, table, "a guest cannot have an output put ahead for it")
     _require_room(table, {**run.components, name: spec})
     refuse_unheeded({**run.components, name: spec}, run.components)
     return spec
+
+
+def _refuse_between(spec: ComponentSpec, table: Table, reason: str) -> None:
+    for name, read in spec.inputs.items():
+        if read.read_every:
+            remedy = "Remove `between`, and read at the output's period."
+            table.table("inputs").fail(name, f"{reason}. {remedy}")
 
 
 def _components(
@@ -138,9 +146,14 @@ def _components(
     components, read = {}, 0
     for name, table in tables.items():
         components[name] = _with_inputs(producers[name], table, producers, origin)
+        if own_program(producers[name]) in ("archive", "view"):
+            _refuse_between(components[name], table, "the archiver and viewer show only real puts")
         read += sum(len(each.fields) for each in components[name].inputs.values())
         if read > MAX_READ_FIELDS:
             table.fail("inputs", f"the run reads more than {MAX_READ_FIELDS:,} fields in all.")
+    for each in couplings(components).values():
+        if each.input.read_every:
+            components[each.producer].outputs[each.input.output] = replace(each.output, ahead=True)
     _require_room(root, components)
     components = with_recovery(root.table("storage"), tables, components)
     if cycle := find_cycle(components):

@@ -19,6 +19,7 @@ METHOD_PATTERN = (
 )
 
 Reduction = Literal["instant", "mean", "sum", "min", "max"]
+Between = Literal["linear", "hold", "next"]
 Method = Annotated[str, Meta(pattern=METHOD_PATTERN)]
 Fill = Literal["none", "nearest"] | float
 Vectors = tuple[tuple[str, str], ...]
@@ -67,6 +68,12 @@ class OutputSpec(Struct, frozen=True, kw_only=True, omit_defaults=True):
     begin: Duration = 0
     end: Duration = 0
     """The run's. Puts exist before the end; with 0, there is none."""
+    ahead: bool = False
+    """Whether an input reads it between its puts, and so may need a put before that is due."""
+
+    def boundary(self, time: int) -> int:
+        """The puts before this belong to the stretch of the run that ends at that cut or end."""
+        return time + self.every if self.ahead and time > self.begin else time
 
     @property
     def first(self) -> int:
@@ -97,6 +104,7 @@ class ReadField(Struct, frozen=True, kw_only=True):
     """If it is not the input's."""
     scalar: bool | UnsetType = UNSET
     """Of an earlier version: it was read before its source had the other component of a vector."""
+    between: Between | UnsetType = UNSET
 
     def sent(self, output: OutputSpec) -> FieldSpec:
         """The field before any conversion."""
@@ -165,6 +173,8 @@ class InputSpec(Struct, frozen=True, kw_only=True):
 
     These are the reads before which each ends.
     """
+    read_every: Period | UnsetType = UNSET
+    """With `between`, the model's period. The brokers serve each put once: `every` is theirs."""
 
     def fill_of(self, name: str) -> Fill:
         own = self.fields[name].fill

@@ -21,7 +21,6 @@ from gridlink.client.offline.stored_field import (
 from gridlink.config.meaning import put_vectors, vectors_in_expressions
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import SCALARS, ComponentSpec, OutputSpec, RunSpec, Vectors
-from gridlink.config.times.periods import Period
 from gridlink.config.units import is_rate
 from gridlink.dates import time_label
 from gridlink.errors import ConfigError
@@ -180,10 +179,8 @@ class ForcingData:
                 if any(record.field.is_never_zero for record in one.records):
                     self._zeros[key].append(ZeroCheck(one, exists))
                     self._zeros[key][-1].sample(len(each))
-        periods = {
-            one: spec.outputs[key].every for key, each in series.items() for one in each.values()
-        }
-        last = _last_time(run, periods, forcing)
+        outputs = {one: spec.outputs[key] for key, each in series.items() for one in each.values()}
+        last = _last_time(run, outputs, forcing)
         for found in dated if forcing.cycle else ():
             if isinstance(forcing.cycle, Years):
                 refuse_other_years(run, found[0].calendar, origin, last)
@@ -300,17 +297,19 @@ def _origin(dated: list[list[Record]], stated: str) -> int:
         ) from None
 
 
-def _last_time(run: RunSpec, series: Mapping[Series, Period], forcing: Forcing) -> int:
-    """`series` has the period at which each is put."""
+def _last_time(run: RunSpec, series: Mapping[Series, OutputSpec], forcing: Forcing) -> int:
+    """`series` has the output in which each is put."""
     last = forcing.until
     if run.end:  # No put or checkpoint comes later than this.
-        last = run.end - 1 if last is None else min(last, run.end - 1)
+        end = max((output.boundary(run.end) for output in series.values()), default=run.end)
+        last = end - 1 if last is None else min(last, end - 1)
     if last is None:
         last = min((one.span[1] for one in series if one.span), default=None)
     if last is None:
         raise ConfigError("These files never run out. Give the last time to put with --until.")
-    for one, every in series.items():
-        last_put = max(last - last % every, min(last, run.begin))
+    for one, output in series.items():
+        own = min(last, output.boundary(run.end) - 1) if run.end else last
+        last_put = max(own - own % output.every, min(own, run.begin))
         if one.span and not one.span[0] <= run.begin <= last_put <= one.span[1]:
             has, needs = (
                 [time_label(run, t) for t in ts]

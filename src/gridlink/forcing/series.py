@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from gridlink.client.offline.stored_field import GridCheck, StoredField
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import FieldSpec, RunSpec
+from gridlink.config.times.between import Line
 from gridlink.dates import time_units
 from gridlink.errors import ConfigError
 from gridlink.forcing.climatology import folded, in_their_leap_year, refuse_unfolded
@@ -160,11 +161,7 @@ class Series:
         numbers, share = self._around(t)
         values = self.read(numbers[0])
         if share:
-            change = self.read(numbers[1]) - values
-            if self._is_bearing:  # the short way round
-                values = (values + ((change + 180) % 360 - 180) * share) % 360
-            else:
-                values = values + change * share
+            values = Line(values, self.read(numbers[1]), self._is_bearing).at(share)
         return np.ma.MaskedArray(values, np.isnan(values))
 
     def used_at(self, t: int) -> list[int]:

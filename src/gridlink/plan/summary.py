@@ -71,7 +71,7 @@ def reads_kept(coupling: Coupling, interval: Interval = 0) -> int:
     read = (coupling := coupling.at_longest()).input
     unread = count_due(read.every, 0, coupling.held_after_close(0, 0, longest(interval)) + read.lag)
     # Without checkpoints, the last one read is kept until the next is asked for.
-    return unread if coupling.rereads else unread + 1
+    return unread + (not coupling.rereads) + bool(read.read_every)
 
 
 def storage_advice(run: RunSpec, most: float) -> str:
@@ -154,8 +154,12 @@ def _shared(kept: Iterable[tuple[Coupling, int]]) -> int:
 def _kept_by_a_cut(coupling: Coupling) -> int:
     """The reads after a cut that hold a put from before it, each as a piece or a total."""
     read, (first, last) = coupling.input, coupling.at_longest().window(0)
-    reach = -first if coupling.checkpoint_every or read.merge_begins else last - first
-    return math.ceil(reach / longest(read.every))
+    reach = (
+        -first
+        if coupling.checkpoint_every or read.merge_begins or read.read_every
+        else last - first
+    )
+    return math.ceil(reach / longest(read.every)) + coupling.output.ahead + bool(read.read_every)
 
 
 def _pieces_kept(coupling: Coupling, interval: Interval) -> int:

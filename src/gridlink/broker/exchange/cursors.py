@@ -272,6 +272,8 @@ class CursorReporter:
     def report(self, unread: Mapping[int, int]) -> None:
         name, members = self._coupling.name, self.members
         kept = {rank: member.cursors[name].kept for rank, member in members.items()}
+        if self._coupling.input.read_every:
+            kept = {rank: self._coupling.needed_with(read) for rank, read in kept.items()}
         closed = {rank: member.closed for rank, member in members.items()}
         if done := self.done:
             # Where all recover together, a rewind has the steps put again.

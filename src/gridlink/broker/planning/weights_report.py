@@ -110,4 +110,6 @@ def first_wanted(coupling: Coupling, checkpoint: int, cursor: Cursor) -> int:
     """The first read that a rank may need again."""
     if coupling.checkpoint_every:
         return coupling.first_after(checkpoint)
+    if coupling.input.read_every:
+        return max(coupling.needed_with(cursor.kept), coupling.first_at(cursor.early))
     return max(cursor.kept, min(cursor.finished, cursor.unread))

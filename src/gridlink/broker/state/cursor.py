@@ -26,7 +26,7 @@ class Cursor(Struct):
     advance: int = 0
     """A read that the rank may have made with no further write."""
     early: int = 0
-    """The read after the last that the `initial` file answered."""
+    """The next get, of those that the rank answers itself: from `initial`, or `between` puts."""
     finished: int = 0
     """The first unread read when the rank last closed."""
     reached: int = 0

@@ -3,6 +3,8 @@
 When an output's puts reach a time that may become a cut, each of its feeds is copied, with only
 what the reads after the cut need of the puts before it: lagged pieces and part-filled totals. The
 copy shares its blobs with the feed. It is named for the output's first put at or after the cut.
+
+An output that is put `ahead` has one more put before each cut, since its readers have used that.
 """
 
 from collections.abc import Mapping
@@ -18,7 +20,7 @@ from gridlink.wire.messages import ANY
 
 
 def first_put(coupling: Coupling, cut: int) -> int:
-    return round_up(coupling.output.every, cut)
+    return round_up(coupling.output.every, coupling.output.boundary(cut))
 
 
 def keep(
@@ -28,10 +30,9 @@ def keep(
     latest_cut: int,
     apart: int,
 ) -> None:
-    """The stream's last put was the last before one or more multiples of the cuts' period."""
-    last = stream.next - stream.period
-    earliest = next_due(period, last)
-    for key, feed in stream.feeds.items():
+    """If the stream's last put was the last before one or more multiples of the cuts' period."""
+    earliest = next_due(period, stream.reached - stream.period)
+    for key, feed in stream.feeds.items() if earliest <= stream.reached else ():
         coupling = couplings[key]
         copy = _before(feed, coupling, earliest)
         if copy and (copy.reads or copy.unfolded or copy.total):
@@ -44,7 +45,7 @@ def keep(
 
 def highest_floor(coupling: Coupling, stream: OutputState, period: Interval) -> int:
     """What the next cut will need is not released before it has been copied."""
-    return coupling.first_after(next_due(period, stream.next)) if period else ANY
+    return coupling.first_after(next_due(period, stream.reached)) if period else ANY
 
 
 def at_cut(feed: Retention, coupling: Coupling, cut: int) -> Retention | None:
@@ -54,7 +55,7 @@ def at_cut(feed: Retention, coupling: Coupling, cut: int) -> Retention | None:
 
 def _before(feed: Retention, coupling: Coupling, cut: int) -> Retention | None:
     first = coupling.first_after(cut)
-    if coupling.window(first)[0] >= cut:
+    if coupling.window(first)[0] >= coupling.output.boundary(cut):
         return Retention(first)
     return _between(feed, coupling, first, cut) if _serves(feed, coupling, cut) else None
 
@@ -67,6 +68,7 @@ def _serves(feed: Retention, coupling: Coupling, cut: int) -> bool:
 
 def _is_folded_past(feed: Retention, coupling: Coupling, cut: int) -> bool:
     """Whether a total holds puts from both sides of the cut. A graft is one, for its rows."""
+    cut = coupling.output.boundary(cut)
     read = coupling.round_up(cut + coupling.input.lag)
     first, last = coupling.window(read)
     totalled = read in feed.reads or (feed.total is not None and feed.through >= cut)
@@ -75,7 +77,7 @@ def _is_folded_past(feed: Retention, coupling: Coupling, cut: int) -> bool:
 
 def _between(feed: Retention, coupling: Coupling, first: int, cut: int) -> Retention:
     """The reads from `first` on, with the puts before the cut."""
-    start, lag = coupling.window(first)[0], coupling.input.lag
+    start, lag, cut = coupling.window(first)[0], coupling.input.lag, coupling.output.boundary(cut)
     totalled = feed.total is not None and start <= feed.through < cut
     return Retention(
         first,
@@ -92,8 +94,8 @@ def is_past(couplings: Mapping[str, Coupling], component: str, member: RankState
     wired = ((couplings.get(f"{component}.{name}"), each) for name, each in member.cursors.items())
     return (
         member.checkpoint > cut
-        or any(stream.next >= cut + stream.period for stream in member.streams.values())
-        or any(coupling and cursor.unread > coupling.first_after(cut) for coupling, cursor in wired)
+        or any(each.next >= each.boundary(cut) + each.period for each in member.streams.values())
+        or any(coupling and cursor.unread > coupling.unread_at(cut) for coupling, cursor in wired)
     )
 
 
@@ -102,7 +104,7 @@ def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState,
     member.checkpoint, member.marks = min(member.checkpoint, cut), ()
     member.time = member.time and min(member.time, cut)
     for stream in member.streams.values():
-        if (forgotten := count_due(stream.period, cut, stream.next)) > 0:
+        if (forgotten := count_due(stream.period, stream.boundary(cut), stream.next)) > 0:
             stream.next -= forgotten * stream.period
             del stream.digests[-forgotten * len(UNCHECKED) :]
         stream.inherited = min(stream.inherited, stream.next)
@@ -115,7 +117,7 @@ def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState,
 
 def rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
     """A consumer that was behind the cut keeps its earlier reads too."""
-    first = coupling.first_after(cut)
+    first, unsaved = coupling.first_after(cut), coupling.first_from(coupling.output.boundary(cut))
     whole_from = min(feed.whole_from, first)
     if _serves(feed, coupling, cut):
         new = _between(feed, coupling, feed.floor, cut)
@@ -123,10 +125,10 @@ def rewound(feed: Retention, coupling: Coupling, cut: int) -> Retention:
         earlier = {time: blob for time, blob in feed.reads.items() if time < first}
         new = replace(new_part, floor=min(feed.floor, first), reads=earlier | new_part.reads)
         if feed.cuts.get(first_put(coupling, cut), feed).partial:
-            whole_from = coupling.first_from(cut)
+            whole_from = unsaved
     else:  # Its consumer is told that the reads are gone, and is never given a part of a window.
-        new = Retention(coupling.first_from(cut))
+        new = Retention(unsaved)
     new.whole_from = whole_from
-    new.paired_from = {k: min(t, coupling.first_from(cut)) for k, t in feed.paired_from.items()}
+    new.paired_from = {k: min(t, unsaved) for k, t in feed.paired_from.items()}
     new.cuts = {put: copy for put, copy in feed.cuts.items() if put <= first_put(coupling, cut)}
     return new

@@ -70,6 +70,17 @@ class OutputState(Struct, dict=True):
     feeds: dict[str, Retention] = {}
     inherited: int = 0
     """The first put that was never made before today's weights."""
+    ahead_after: int | None = None
+    """If the output is put `ahead`, the run's beginning."""
+
+    def boundary(self, cut: int) -> int:
+        """As `OutputSpec.boundary`. A stream may outlast all its couplings."""
+        return cut if self.ahead_after is None or cut <= self.ahead_after else cut + self.period
+
+    @property
+    def reached(self) -> int:
+        """It has all the puts that come before a cut at this time."""
+        return self.next if self.ahead_after is None else self.next - self.period
 
     @cached_property
     def newest(self) -> NewestPieces:

@@ -128,8 +128,8 @@ class ShardState(Struct):
         member = self.member(entry.component, entry.rank)
         if member is None:
             streams = {
-                name: OutputState(output.every, output.begin)
-                for name, output in spec.outputs.items()
+                name: OutputState(o.every, o.begin, ahead_after=o.begin if o.ahead else None)
+                for name, o in spec.outputs.items()
             }
             member = RankState(registration, streams, {}, spec.checkpoint_every != 0)
             member.recovered = self.recovered
@@ -201,7 +201,9 @@ class ShardState(Struct):
                     feed.reads[read] = piece
             elif (window := coupling.read_of(time)) is not None and window >= feed.floor:
                 feed.unfolded[time] = piece
-        if self.cut_period and stream.next % self.cut_period < stream.next - time:
+        if self.cut_period and (
+            stream.next % self.cut_period < stream.next - time or stream.ahead_after is not None
+        ):
             cuts.keep(self.couplings, stream, self.cut_period, self.latest_cut, self.cuts_apart)
         return "same"
 
@@ -274,7 +276,7 @@ class ShardState(Struct):
         for rank, floor in floors.items():
             stream = members[rank].streams[output]
             feed = stream.feeds[key]
-            if floor > stream.next:
+            if floor > stream.next or stream.ahead_after is not None:
                 floor = min(floor, cuts.highest_floor(coupling, stream, self.cut_period))
             if floor <= feed.floor:
                 continue

@@ -3,9 +3,9 @@
 from collections.abc import Callable
 
 from gridlink.client.frame import Frame
+from gridlink.client.getting.between import AnyInput
 from gridlink.client.getting.confirmation import Confirmation
-from gridlink.client.getting.input import Input, deadline_of
-from gridlink.client.getting.merged_input import MergedInput
+from gridlink.client.getting.input import deadline_of
 from gridlink.client.getting.read_cursor import ReadReceipt
 from gridlink.client.net.session import Session
 from gridlink.config.times.periods import due_times
@@ -16,7 +16,7 @@ class InitialReads:
     def __init__(
         self,
         session: Session,
-        flow: Input | MergedInput,
+        flow: AnyInput,
         begin: int,
         read: Callable[[int, float], Frame],
     ) -> None:

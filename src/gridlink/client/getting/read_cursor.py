@@ -81,8 +81,13 @@ class ReadCursor:
     @property
     def oldest_kept(self) -> int:
         coupling, restart_time = self.coupling, self._session.restart_time
-        oldest = coupling.round_up(restart_time) if coupling.checkpoint_every else m.ANY
-        return min(oldest, self._kept)
+        oldest = coupling.first_at(restart_time) if coupling.checkpoint_every else m.ANY
+        return min(oldest, coupling.needed_with(self._kept))
+
+    def oldest_held(self) -> int:
+        """With `between`, the first read that an earlier life may have held, and that is kept."""
+        held = self.coupling.needed_with(self._kept)
+        return max(held, self._oldest(inf)) if self._may_have_gaps else held
 
     def next_time(self) -> int:
         """Until this life has made a read: the first of a put that is unread and still kept."""
@@ -100,9 +105,8 @@ class ReadCursor:
         if self.next not in (None, time):
             raise UsageError(f"gets go in order, and the next is at t={self.next}.")
 
-    def check(self, time: int, deadline: float) -> None:
-        """Raises unless this life may now make that read of a put."""
-        coupling, session = self.coupling, self._session
+    def check_exists(self, time: int) -> None:
+        coupling = self.coupling
         if not coupling.exists(time):
             if time >= coupling.first and not time % coupling.input.every:
                 raise UsageError(f"it needs a put at or after run.end, t={coupling.output.end}.")
@@ -111,6 +115,11 @@ class ReadCursor:
                 f"this input is read at {first}, {first + every}, {first + every + every} and so "
                 "on. link.due(input, t) says when."
             )
+
+    def check(self, time: int, deadline: float) -> None:
+        """Raises unless this life may now make that read of a put."""
+        session = self._session
+        self.check_exists(time)
         if self._detached:
             return  # The holders refuse any read, and say why.
         self.check_next(time)

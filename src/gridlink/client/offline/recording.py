@@ -10,7 +10,7 @@ import xxhash
 from msgspec.structs import replace
 
 from gridlink.client.getting.budgets import budgeted
-from gridlink.config.coupling import couplings, inputs_of
+from gridlink.config.coupling import couplings, gets_of
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
@@ -168,7 +168,7 @@ def _layouts(run: RunSpec, component: str) -> dict[str, object]:
             (run.begin, each.input.every, each.input.lag, each.input.reduce),
             {n: (spec.dtype, spec.levels or 1, spec.units) for n, spec in each.fields.items()},
         )
-        for name, each in inputs_of(run.components, component).items()
+        for name, each in gets_of(run.components, component).items()
     }
 
 

@@ -28,7 +28,7 @@ from gridlink.client.offline.recording import adopt, read_label, sign, write_lab
 from gridlink.client.offline.recording_file import CountedTrack, Sent, Track, of_counted, take_back
 from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.client.putting.labels import Labels
-from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
+from gridlink.config.coupling import Coupling, MergedCoupling, gets_of
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.config.times.periods import Period, round_up
 from gridlink.errors import ConfigError, GridlinkError, Timeout, UsageError
@@ -77,7 +77,7 @@ class RecordingLink(Link):
             raise
 
     def _prepare(self) -> None:
-        root, inputs = self._root, inputs_of(self.run.components, self.component)
+        root, inputs = self._root, gets_of(self.run.components, self.component)
         self._refuse_renamed_components(inputs)
         adopt(root, self.run_id, self.run)
         if self.rank == 0:
@@ -98,7 +98,7 @@ class RecordingLink(Link):
 
     def _refuse_renamed_components(self, inputs: Mapping[str, Coupling]) -> None:
         """A replay names all its frames' components by the last run file."""
-        for name, old in inputs_of(read_label(self._root).run.components, self.component).items():
+        for name, old in gets_of(read_label(self._root).run.components, self.component).items():
             before, now = map(self._labels._component_names, (old, inputs[name]))
             for field in before.keys() ^ now.keys():
                 if (before | now)[field] not in ("", inputs[name].fields[field].standard_name):
@@ -169,7 +169,7 @@ class ReplayLink(Link):
         self.rank = _any_rank(component) if rank is None else rank
         registration = register(self.spec)
         self.cell_shapes = {name: share.places.shape for name, share in registration.grids.items()}
-        self.couplings, self._shares = inputs_of(self.run.components, component), registration.grids
+        self.couplings, self._shares = gets_of(self.run.components, component), registration.grids
         self._inputs = {}
         for name, each in self.couplings.items():
             kind: Any = MergedPlayback if isinstance(each, MergedCoupling) else Playback

@@ -68,11 +68,12 @@ class Output:
     ) -> None:
         self._session, self._sender, self._writer = session, sender, writer
         self._name, self.period = name, spec.outputs[name].every
-        self._spec, self._recovered, self._end = (
-            spec,
-            joined.recovered,
-            spec.outputs[name].end or m.ANY,
-        )
+        output, start = spec.outputs[name], session.restart_time
+        self._spec, self._recovered = spec, joined.recovered
+        self._end = output.boundary(output.end) or m.ANY
+        may_differ = spec.replay != "exact" or start in session.rewinds
+        self._stands_before = output.boundary(start) if output.ahead and may_differ else 0
+        """A put that was made `ahead` of a cut outlasts any rewind, so its replay may differ."""
         self._replayed: Body | None = None
         """The last piece that differed from the saved one."""
         self._credit_word = credit_word(spec.outputs, name)
@@ -105,7 +106,9 @@ class Output:
         if time != self.expected and (time != self.repeatable or self.expected is None):
             self._check_order(time)
         if time >= self._end:
-            raise UsageError(f"puts exist only before run.end, which is t={self._end}.")
+            output = self._spec.outputs[self._name]
+            reach = "up to" if output.ahead else "before"
+            raise UsageError(f"puts exist only {reach} run.end, which is t={output.end}.")
         session, name, sender = self._session, self._name, self._sender
         if session.row_plans:
             self._take_row_plans()
@@ -223,6 +226,8 @@ class Output:
         session, put = self._session, call.message
         if call.reply and call.reply.outcome in MISMATCHES[self._spec.replay]:
             assert type(put) is m.Put
+            if put.time < self._stands_before and call.reply.outcome != "replaces":
+                return
             text = explain(
                 session, self._spec, self._name, put.time, self._replayed, call.reply.outcome
             )

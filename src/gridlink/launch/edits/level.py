@@ -7,6 +7,7 @@ to replay. Ranks that nobody reads, or that have no sources, may be anywhere.
 from collections.abc import Iterable
 from itertools import product
 
+from gridlink.broker.planning.weights_report import first_wanted
 from gridlink.broker.state.rank_state import RankState
 from gridlink.broker.state.shard_state import output_name
 from gridlink.config.coupling import Coupling, inputs_of
@@ -118,7 +119,9 @@ class Level:
                 f"and others before t={max(times)}"
             )
         grafted = (t for rank in read for feed in streams[rank].feeds.values() for t in feed.grafts)
-        if times and max([min(times) - spec.every, *grafted]) >= self._replays_from(name):
+        since = self._replays_from(name)
+        since = since if since == ANY else spec.boundary(since)
+        if times and max([min(times) - spec.every, *grafted]) >= since:
             raise self._has_to_replay(name, f'steps of "{output}"')
         return min(times or nexts)
 
@@ -141,7 +144,8 @@ class Level:
         self.positions[key] = min(kept), min(unread), ANY if ANY in reaches else min(reaches)
         if coupling.checkpoint_every:
             made = max((ranks[rank].cursors[name].unread for rank in sourced), default=0)
-            if made > start and self._replays_from(consumer) != ANY and not coupling.has_ended:
+            level = coupling.unread_at(self._view.restart_time(consumer))
+            if made > level and self._replays_from(consumer) != ANY and not coupling.has_ended:
                 raise self._has_to_replay(consumer, f'reads of "{name}"')
             return
         if sourced and min(unread) < max(unread):
@@ -151,6 +155,9 @@ class Level:
             )
         undone = (max(unfinished(ranks[rank], name), own[rank][0]) for rank in sourced or own)
         self.reads[key] = Reads(min(kept), min(undone), min(unread))
+        if coupling.input.read_every:  # It takes the puts around its next get again.
+            cursors = (ranks[rank].cursors[name] for rank in sourced or own)
+            self.reads[key] = Reads(*[min(first_wanted(coupling, 0, c) for c in cursors)] * 3)
         self.idle[key] = {} if moves else {r: at for r, at in own.items() if r not in sourced}
 
     def _positions(self, coupling: Coupling, ranks: dict[int, RankState]) -> dict[int, Position]:
@@ -202,6 +209,11 @@ class Level:
         if not new.checkpoint_every:
             times = [each.time for each in self.stored_run.ranks(name).values() if each.time]
             return min(puts.values(), default=max(min(reads, default=0), min(times, default=0)))
+        if any(c.input.read_every for c in staying) or any(o.ahead for o in old.outputs.values()):
+            raise ConfigError(
+                f"{name} cannot gain checkpoint_every, since with `between` its calls do not show "
+                "where it stopped. Begin a new run with run.begin."
+            )
         time = min([*puts.values(), *(reads if staying or not puts else ())], default=0)
         # A model may put at the end of its step, and so before the checkpoint of that time.
         has_put = any(put - old.outputs[each].every > time for each, put in puts.items())

@@ -1,0 +1,162 @@
+"""An input that is read between its output's puts, at one rank.
+
+The brokers serve an ordinary input, with one read for each put. The rank holds the frames of the
+two puts around the model's time, and makes the model's frames from those.
+"""
+
+from collections.abc import Mapping
+from functools import partial
+
+import numpy as np
+
+from gridlink.client.frame import Frame
+from gridlink.client.frame_pool import FramePool
+from gridlink.client.getting.confirmation import Confirmation
+from gridlink.client.getting.input import Input, deadline_of
+from gridlink.client.getting.merged_input import MergedInput
+from gridlink.client.getting.read_cursor import ReadCursor, ReadReceipt
+from gridlink.client.net.session import Session
+from gridlink.config.coupling import BetweenCoupling
+from gridlink.config.meaning import is_bearing
+from gridlink.config.times.between import Line
+from gridlink.grids.arrays import Floats
+from gridlink.regrid.float_mode import in_standard_mode
+from gridlink.wire import messages as m
+
+
+class ModelCursor(ReadCursor):
+    """Counts the model's gets. The holders note them as they do those of an `initial` file."""
+
+    def __init__(self, session: Session, coupling: BetweenCoupling, served: ReadCursor) -> None:
+        first = coupling.first
+        unbegun = m.Joined(0, {}, {coupling.name: (first, first, first)}, False, False)
+        super().__init__(session, coupling, unbegun, served.word, None)
+        self._served, self.early = served, served.early
+        # A life that had a get's puts may have made it, and died before the holders heard.
+        unhad = served.offered - coupling.input.lag
+        self.offered = max(self.early, min(served.offered, first), coupling.first_needing(unhad))
+        self.finished = min(self.early, served.finished)
+
+    @property
+    def made_before(self) -> int:
+        return self._served.made_before if self.next is None else max(self.next, self.early)
+
+    @property
+    def oldest_kept(self) -> int:
+        return self._served.oldest_kept
+
+    def next_time(self) -> int:
+        if self.next is not None:
+            return self.next
+        if self._served.next is None:
+            known = max(self.early, self._session.restart_time, self._served.oldest_held())
+            self._unread = max(self.coupling.first, self.coupling.round_up(known))
+        return self._unread
+
+    def check(self, time: int, deadline: float) -> None:
+        """Of an earlier life, only the puts that it took are certain. `served` checks those."""
+        reached = max(self._served.made_before, self.early, self._session.restart_time)
+        if self.next is None and reached == self.coupling.first:
+            return super().check(time, deadline)
+        self.check_exists(time)
+        self.check_next(time)
+        self.tell_receipt()
+
+    def begin_at(self, time: int) -> None:
+        """This life's first get has taken a put."""
+        self._unread = time
+        self.tell(time, early=True)
+
+    def take_back(self, time: int) -> None:
+        self.next = self.next and min(self.next, time)
+
+
+class BetweenInput:
+    def __init__(
+        self, session: Session, coupling: BetweenCoupling, served: Input, cells: tuple[int, ...]
+    ) -> None:
+        self._session, self.coupling, self.served = session, coupling, served
+        self.cursor = ModelCursor(session, coupling, served.cursor)
+        self.cursors: list[ReadCursor] = [self.cursor]
+        self.next_time, self.reached = self.cursor.next_time, served.reached
+        self._confirmation = Confirmation(session)
+        self._specs = coupling.fields
+        self._rules = {name: field.between for name, field in coupling.input.fields.items()}
+        self._pool = FramePool(self._specs, cells, self._specs)
+        self._held: dict[int, Frame] = {}
+        """The last two served reads. The model never sees their arrays, which it might change."""
+        self._lines: dict[str, Line] = {}
+
+    @property
+    def wants_building(self) -> bool:
+        return self.served.wants_building
+
+    @property
+    def has_sources(self) -> bool | None:
+        return self.served.has_sources
+
+    @property
+    def waited(self) -> float:
+        return self.served.waited
+
+    @waited.setter
+    def waited(self, seconds: float) -> None:
+        self.served.waited = seconds
+
+    def fetch(self, time: int, began: float, timeout: float | None) -> Frame:
+        """The served reads stay made, even if this get does not return."""
+        session, name, served = self._session, self.coupling.name, self.served
+        self.cursor.check(time, deadline := deadline_of(began, timeout))
+        before, last = self.coupling.served_reads(time)
+        if last in self._held and before in self._held:
+            self._confirmation.ask(name, last)
+            frame = self._frame(time, before)
+            self._confirmation.wait(began, deadline, session.poll(name, last))
+            del session.polls[name]
+            return frame
+        for read in sorted({before, last} - self._held.keys()):
+            frame = served.fetch(read, began, timeout)
+            words, at, unread = served.commit(read)
+            words[at] = unread
+            if self.cursor.next is None and not self._held:
+                self.cursor.begin_at(time)
+            self._held = {t: each for t, each in self._held.items() if t >= before} | {read: frame}
+            self._lines = {}
+        return self._frame(time, before)
+
+    def commit(self, time: int) -> ReadReceipt:
+        self.cursor.passed_initial(receipt := ([0], 0, time + self.coupling.input.every))
+        return receipt
+
+    @in_standard_mode
+    def _frame(self, time: int, before: int) -> Frame:
+        after = before + self.served.coupling.input.every
+        share, fields = (time - before) / (after - before), self._pool.take().fields
+        one, other = self._held[before], self._held.get(after, self._held[before])
+        used = {"hold": (one,), "next": (other,), "linear": (one, other) if share else (one,)}
+        sources = {name: used[str(rule)] for name, rule in self._rules.items()}
+        for name, field in fields.items():
+            values, missing, frames = np.asarray(field), vars(field)["_mask"], sources[name]
+            if len(frames) == 1:
+                values[...], missing[...] = frames[0][name], vars(frames[0][name])["_mask"]
+                continue
+            if (line := self._lines.get(name)) is None:
+                bearing = is_bearing(self._specs[name].standard_name, self._specs[name].units)
+                line = Line(np.asarray(one[name]), np.asarray(other[name]), bearing)
+                self._lines[name] = line
+            line.at(share, values)
+            np.logical_or(vars(one[name])["_mask"], vars(other[name])["_mask"], missing)
+        fraction = partial(_fraction, sources, share)
+        return Frame(time, self.coupling.window(time), fields, fraction, None, self._specs)
+
+
+AnyInput = Input | MergedInput | BetweenInput
+
+
+@in_standard_mode
+def _fraction(sources: Mapping[str, tuple[Frame, ...]], share: float, name: str) -> Floats:
+    if len(sources[name]) == 1:
+        return sources[name][0].fraction(name)
+    one, other = sources[name]
+    fraction = Line(one.fraction(name), other.fraction(name), False).at(share)
+    return np.where(one[name].mask | other[name].mask, 0.0, fraction)
