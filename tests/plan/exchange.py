@@ -13,7 +13,7 @@ from gridlink.plan import offload, planner, rank_rows, tiles
 from gridlink.plan.broker_sums import summed_early
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.early_sums import begun_early
-from gridlink.plan.footprint import footprint, is_sound, may_need
+from gridlink.plan.footprint import diameters, footprint, is_sound, may_need
 from gridlink.plan.packing import Packer, Unpacker, rank_schedule
 from gridlink.plan.pieces import PieceWriter, fold
 from gridlink.plan.registration import register
@@ -149,7 +149,8 @@ class Exchange:
         }
         self.most_sources = max(self.most_sources, sum(len(e.cells) for e in source_cells.values()))
         fellows = [rank for ranks in self.b.shards.values() for rank in ranks.values()]
-        return planner.build(coupling, targets, source_cells, fellows=fellows)
+        sizes = diameters(coupling, self.a.footprints, self.b.footprints)
+        return planner.build(coupling, targets, source_cells, fellows=fellows, diameters=sizes)
 
     def piece(self, rank, fields):
         """`fields` cover the whole grid, flat."""

@@ -94,3 +94,18 @@ def test_edges_that_come_from_32_bit_numbers_are_not_exact(kind, derived):
     source, target = ours(LON, LAT, mask=None), ours(derived(LON), derived(LAT), mask=None)
     field = np.ma.array(VALUES, mask=~IS_SEA.ravel())
     assert read(couple(), source, target, field)[0].tolist() == field.tolist()
+
+
+@each_source
+@pytest.mark.parametrize("kind", ["polygons", "boxes"])
+@pytest.mark.parametrize("types", [("f4", "f8"), ("f8", "f4")], ids="-".join)
+@pytest.mark.parametrize("strays", ["drop", "nearest"])
+def test_fine_polygons_stay_as_given_beside_a_rounded_edge(theirs, kind, types, strays):
+    lines = np.array([[280.1], [45.1]]) + 0.01 * np.arange(-2, 23)
+    source = theirs(*lines[:, 2::10].astype(types[0]), mask=None)
+    target = KINDS[kind](*lines.astype(types[1]), mask=None)
+    exact = weights("conservative", source.cells(), target.cells(), rounding=0).sums()
+    flux, _ = read(couple(normalize="cell", strays=strays), source, target, np.ones(4))
+    np.testing.assert_allclose(flux.filled(0), exact, 1e-9)
+    np.testing.assert_allclose(read(couple(), source, target, np.ones(4))[1], exact, 1e-9)
+    assert read(TOTAL, source, target, np.ones(4))[0].sum() == pytest.approx(4, 1e-12)

@@ -8,8 +8,9 @@ import pytest
 from gridlink import Grid
 from gridlink.cluster.neighbours import Neighbours
 from gridlink.config.spec import ComponentSpec, FieldSpec
-from gridlink.plan.footprint import footprint
+from gridlink.plan.footprint import diameters, footprint
 from gridlink.plan.registration import register
+from tests.grids.gridfiles import quads
 from tests.plan.exchange import couple
 from tests.regrid.test_every_place_counts_once import octahedral
 
@@ -107,3 +108,35 @@ def test_a_shard_of_a_large_cluster_is_told_of_the_one_across_the_seam():
     }
     neighbours = Neighbours(coupling, {coupling.producer: {}, coupling.consumer: fifths})
     assert set(dict(neighbours.of("b0"))[coupling.consumer]) == {"b4", "b0", "b1"}
+
+
+def test_each_shard_of_a_large_cluster_learns_the_size_of_the_largest_cells():
+    coupling, grid = couple(), Grid.rectilinear([0, 20, 40, 60, 80, 170], [0, 1])
+    spec = ComponentSpec(ranks=5, outputs={"out": coupling.output})
+    every = {
+        f"b{n}": footprint(spec, {n: register(spec, {"": grid}, {"": [n]}, {})}) for n in range(5)
+    }
+    neighbours = Neighbours(coupling, {coupling.producer: every, coupling.consumer: every})
+    for name, shards in neighbours.of("b0"):
+        told = {each: every[each] for each in neighbours.with_coarsest(name, shards)}
+        assert len(told) <= 3
+        assert diameters(coupling, told, told) == diameters(coupling, every, every)
+
+
+@pytest.mark.parametrize("east", [280.11, 282], ids=["fine", "fine and coarse"])
+def test_two_shards_agree_whether_their_common_edge_moves(story, east):
+    run = story("""
+        components.a = { ranks = 1, outputs.out = { every = 1, fields = ["t"] } }
+        components.b = { ranks = 2, inputs.in = { from = "a.out", normalize = "cell" } }
+        components.c = { ranks = 1, inputs.in = { from = "a.out", normalize = "cell" } }
+    """)
+    source = Grid.rectilinear(np.array([279.1, 280.1, 281.1], "f4"), [0, 1])
+    grid = Grid.polygons(*map(quads, np.meshgrid([280.09, 280.1, east], [0.5, 0.51])))
+    with run.link("a", grid=source) as a, run.link("c", grid=grid) as c, ExitStack() as stack:
+        halves = [
+            stack.enter_context(run.link("b", n, f"b{n}", grid=grid, cells=[n])) for n in (0, 1)
+        ]
+        a.put("out", 0, {"t": np.ones((1, 2))})
+        found = [link.get("in", 0)["t"].item() for link in halves]
+        assert found == c.get("in", 0)["t"].ravel().tolist()
+        assert (found == pytest.approx([1, 1], 1e-9)) == (east < 281)

@@ -250,7 +250,8 @@ class Broadcaster:
             for component, shards in neighbours.of(shard):
                 if shard in subscriber.near and len(shards) > much:
                     return None
-                subscriber.due |= dict.fromkeys(f"footprint/{component}/{each}" for each in shards)
+                told = neighbours.with_coarsest(component, shards)
+                subscriber.due |= dict.fromkeys(f"footprint/{component}/{each}" for each in told)
                 self._follow(subscriber, shards if shard in subscriber.near else ())
             subscriber.served.add(wish)
             fresh.append(wish)

@@ -10,7 +10,7 @@ from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.history import in_history
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.plan import codec
-from gridlink.plan.footprint import Footprint, may_need
+from gridlink.plan.footprint import Footprint, diameters, may_need
 from gridlink.wire.body import Body
 from gridlink.wire.records import (
     ENDED,
@@ -197,6 +197,10 @@ class ClusterMetadata:
         return {
             n: other for n, other in sorted(candidates.items()) if may_need(coupling, other, own)
         }
+
+    def diameters(self, coupling: Coupling) -> tuple[float, float]:
+        known = self.footprints
+        return diameters(coupling, known[coupling.producer], known[coupling.consumer])
 
     def consumers_of(self, coupling: Coupling, shard: str) -> list[str]:
         """The shards that have this one among their `producers_for`."""

@@ -32,6 +32,18 @@ class Neighbours:
             found += [(coupling.consumer, [shard, *fellows]), (coupling.producer, senders)]
         return found
 
+    def with_coarsest(self, component: str, shards: list[str]) -> list[str]:
+        """Adds the shard with the largest cell, if none of these has one. Planning goes by it."""
+        sides = (
+            (self._coupling.producer, self._producers),
+            (self._coupling.consumer, self._consumers),
+        )
+        return shards + [
+            side.coarsest
+            for name, side in sides
+            if name == component and side.sizes[side.coarsest] not in map(side.sizes.get, shards)
+        ]
+
 
 class _Covers:
     """For each bin of the globe, one bit for each shard of a component."""
@@ -39,6 +51,8 @@ class _Covers:
     def __init__(self, footprints: Mapping[str, Footprint], grid: str) -> None:
         self.footprints, self._grid = footprints, grid
         self.names = list(footprints)
+        self.sizes = {name: each.diameter(grid) for name, each in footprints.items()}
+        self.coarsest = max(self.names, key=self.sizes.__getitem__, default="")
         self._bits = np.zeros((2 * COARSE * COARSE, (len(self.names) + 7) // 8), np.uint8)
         for at, name in enumerate(self.names):
             self._bits[self.cover(name), at // 8] |= 128 >> at % 8

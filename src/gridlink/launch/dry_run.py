@@ -13,7 +13,7 @@ from gridlink.config.spec import SCALARS, ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.plan import planner
-from gridlink.plan.footprint import footprint, may_need
+from gridlink.plan.footprint import diameters, footprint, may_need
 from gridlink.plan.registration import Registration, grid_label, register
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.summary import storage_advice, summarize, worst_disk
@@ -81,6 +81,7 @@ def _unnamed_grids(spec: ComponentSpec) -> list[str]:
 
 def _schedules(coupling: Coupling, components: Mapping[str, _Component]) -> Iterator[ShardSchedule]:
     producer, consumer = components[coupling.producer], components[coupling.consumer]
+    sizes = diameters(coupling, producer.footprints, consumer.footprints)
     for shard, targets in consumer.shards.items():
         near = {
             name: theirs
@@ -91,4 +92,4 @@ def _schedules(coupling: Coupling, components: Mapping[str, _Component]) -> Iter
             name: planner.answer(coupling, query, producer.shards[name])
             for name, query in planner.query(coupling, targets, near).items()
         }
-        yield planner.build(coupling, targets, source_cells)
+        yield planner.build(coupling, targets, source_cells, diameters=sizes)

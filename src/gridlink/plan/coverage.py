@@ -33,7 +33,10 @@ def plain(coupling: Coupling) -> Coupling:
 
 
 def coverage(
-    coupling: Coupling, targets: Mapping[int, Registration], source_cells: Mapping[str, SourceCells]
+    coupling: Coupling,
+    targets: Mapping[int, Registration],
+    source_cells: Mapping[str, SourceCells],
+    diameters: tuple[float, float],
 ) -> dict[int, Floats]:
     """For each rank and position, of a `plain` coupling."""
     shares = target_shares(coupling, targets)
@@ -42,5 +45,5 @@ def coverage(
     if source_cells:
         source, share = Sources(coupling, source_cells).cells, shares[min(shares)]
         (only,) = field_groups(coupling)
-        cover = weighting(coupling, only, source, target, share, of_area=True).cover
+        cover = weighting(coupling, only, source, target, share, diameters, of_area=True).cover
     return {rank: cover[own] for rank, own in places.items()}

@@ -36,6 +36,9 @@ class Footprint(Struct, frozen=True):
     piece_bytes: dict[str, int]
     """For each output, one step of all these ranks with every cell valid."""
 
+    def diameter(self, grid: str) -> float:
+        return self.grids[grid].diameter if grid in self.grids else 0
+
 
 def expand(cover: bytes, rows: int = COARSE) -> Bools:
     bits = np.frombuffer(inflate(cover, rows * rows), np.uint8)
@@ -175,6 +178,17 @@ def may_need(coupling: Coupling, producer: Footprint, consumer: Footprint) -> bo
         return True
     source, target = producer.grids[coupling.output.grid], consumer.grids[read.grid]
     return bool(_bits((source.with_retired or source).cover) & _bits(target.cover))
+
+
+def diameters(
+    coupling: Coupling, producers: Mapping[str, Footprint], consumers: Mapping[str, Footprint]
+) -> tuple[float, float]:
+    """Of the largest source and the largest target. They are the same on any split."""
+
+    def greatest(shards: Mapping[str, Footprint], grid: str) -> float:
+        return max(each.diameter(grid) for each in shards.values())
+
+    return greatest(producers, coupling.output.grid), greatest(consumers, coupling.input.grid)
 
 
 def reaches_anywhere(coupling: Coupling) -> bool:

@@ -51,15 +51,19 @@ def build(
     cores: float = np.inf,
     excused: list[ConfigError] | None = None,
     fellows: Iterable[Registration] = (),
+    diameters: tuple[float, float] = (1, 1),
 ) -> ShardSchedule:
-    """For a total, `fellows` must include the consumer's ranks whose cells touch these ranks'."""
+    """For a total, `fellows` must include the consumer's ranks whose cells touch these ranks'.
+
+    `diameters` are as `footprint.diameters` gives them, and the same for every shard.
+    """
     shares = target_shares(coupling, targets)
     target, places = target_cells(shares)
     if not source_cells:
         parts = {rank: _empty_part(coupling, share) for rank, share in shares.items()}
         return ShardSchedule(False, {}, parts, int(target.mask.sum()))
     sources = Sources(coupling, source_cells)
-    demands = _demands(coupling, sources, target, shares, places, excused, fellows)
+    demands = _demands(coupling, sources, target, shares, places, excused, fellows, diameters)
 
     direct = path_choice.may_be_direct(coupling)
     direct = direct and path_choice.is_direct(coupling, _traffic(demands, sources), cores)
@@ -96,9 +100,10 @@ def _demands(
     cells: dict[int, Ints],
     excused: list[ConfigError] | None,
     fellows: Iterable[Registration],
+    diameters: tuple[float, float],
 ) -> list[_Demand]:
     known: dict[tuple[Method, bool, bool, bool], Weighting] = {}
-    demands, ring = [], target
+    demands, ring, share = [], target, shares[min(shares)]
     if closes_seam(coupling):
         others = (each.grids[coupling.input.grid] for each in fellows)
         around = target if target.rectilinear else as_owned([*others, *shares.values()])
@@ -117,7 +122,7 @@ def _demands(
             if kind not in known:
                 goal = ring if field_group.extensive else target
                 known[kind] = weighting(
-                    coupling, field_group, sources.cells, goal, shares[min(shares)], excused
+                    coupling, field_group, sources.cells, goal, share, diameters, excused
                 )
             refuse_doubts(coupling, field_group.fields, known[kind].rows, sources.cells, target)
         except ConfigError as error:

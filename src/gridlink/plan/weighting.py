@@ -20,7 +20,7 @@ from gridlink.regrid.nearest import closest
 from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.strays import with_entries, with_strays
-from gridlink.regrid.weights import weights, whole_but_for_rounding
+from gridlink.regrid.weights import rounding_for, weights, whole_but_for_rounding
 
 _WHOLE = 5e-14
 """A cell whose covered share is this close to 1 is covered exactly."""
@@ -50,6 +50,7 @@ def weighting(
     source: Cells,
     target: Cells,
     share: LocalCells,
+    diameters: tuple[float, float],
     excused: list[ConfigError] | None = None,
     of_area: bool = False,
 ) -> Weighting:
@@ -65,12 +66,12 @@ def weighting(
     if field_group.extensive or (read.budget and method in CONSERVING):
         with _excusing(excused):
             _refuse_overruns(source, target, field_group.extensive)
-    rounded = np.zeros(len(target), bool)
+    rounded, rounding = np.zeros(len(target), bool), rounding_for(target, *diameters)
     if read.weights:
         rows, areas_file, sloped = _by_map(read, field_group, source, target, excused)
     else:
         by_source_area = field_group.extensive or (method in CONSERVING and read.areas == "model")
-        rows = weights(method, source, target, copies=not by_source_area)
+        rows = weights(method, source, target, copies=not by_source_area, rounding=rounding)
         if method in CONSERVING:
             refuse_overlaps(source, rows.sources, f"{coupling.producer}'s grid")
             rounded = whole_but_for_rounding(rows, source, target)
@@ -82,7 +83,7 @@ def weighting(
     if moves_strays:
         within, grid = read.strays_within or np.inf, share.whole_grid()
         grid = closed(grid, grid) if field_group.extensive and not read.weights else grid
-        rows = with_strays(rows, source.counted(), target, grid, within)
+        rows = with_strays(rows, source.counted(), target, grid, within, rounding)
     if in_model_areas:
         rows = _in_model_areas(rows, source, target)
     cover = rows.sums()

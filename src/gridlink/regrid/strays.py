@@ -14,7 +14,9 @@ _STRAY = 1e-10
 """A smaller uncovered share of a source cell is round-off."""
 
 
-def with_strays(rows: Rows, source: Cells, target: Cells, whole: Cells, within: float) -> Rows:
+def with_strays(
+    rows: Rows, source: Cells, target: Cells, whole: Cells, within: float, rounding: float
+) -> Rows:
     """Adds the source area that no unmasked target covers to the nearest one that exists.
 
     What is more than `within` metres from that, centre to centre, is dropped.
@@ -22,7 +24,7 @@ def with_strays(rows: Rows, source: Cells, target: Cells, whole: Cells, within: 
     if not len(source) or not target.mask.any():
         return rows
     near = whole.take(whole.touching(source.cover(180)))
-    lost = _uncovered(source, near.counted())
+    lost = _uncovered(source, near.counted(), rounding)
     is_stray = lost > _STRAY * source.area()
     strays, lost = source.take(is_stray), lost[is_stray]
     if rows.offsets is not None:  # With no slope, the parts of such a cell add up to its whole.
@@ -40,9 +42,9 @@ def with_strays(rows: Rows, source: Cells, target: Cells, whole: Cells, within: 
     return with_entries(rows, row, strays.index[stray], lost[stray] / target.area()[row])
 
 
-def _uncovered(source: Cells, by: Cells) -> Floats:
+def _uncovered(source: Cells, by: Cells, rounding: float) -> Floats:
     """Of each cell's source area, what the weights do not deliver."""
-    rows = weights("conservative", source, by)
+    rows = weights("conservative", source, by, rounding=rounding)
     place, overlaps = (
         locate(source.index, rows.sources)[0],
         rows.weights * by.area()[rows.targets()],

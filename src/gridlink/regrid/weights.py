@@ -15,6 +15,17 @@ from gridlink.regrid.rows import Rows
 _SLIVER = 1e-3
 """The share of a cell by which a grid may overlap itself."""
 
+_FINER = 3.5
+"""Sizes beyond this ratio are unlike. It is no whole number, so that nested grids do not tie."""
+
+
+def rounding_for(target: Cells, source_diameter: float, target_diameter: float) -> float:
+    """How far a target's edges may move. The diameters are the greatest in each whole grid.
+
+    Only a lattice's cells can share a coarse source's rounding. A fine polygon would bear it alone.
+    """
+    return edges.LAST_BIT * (target.rectilinear or source_diameter < _FINER * target_diameter)
+
 
 def weights(
     method: Method,

@@ -86,6 +86,7 @@ class CoverageJob(_Questions):
         if self._tiles is None and sealed and self._registry.whole(consumer):
             self._tiles, self._found = [], {}
             self._producers = epoch.view.producers_for(coupling, epoch.shard)
+            self._diameters = epoch.view.diameters(coupling)
 
             def cut(targets: Ranks) -> list[tiles.Tile]:
                 return tiles.cut(coupling, targets, self._producers)
@@ -117,7 +118,9 @@ class CoverageJob(_Questions):
             source_cells = (
                 (s, codec.decode(answer, planner.SourceCells)) for s, answer in answers.items()
             )
-            self._work(lambda: coverage(coupling, tile, dict(source_cells)), covered)
+            self._work(
+                lambda: coverage(coupling, tile, dict(source_cells), self._diameters), covered
+            )
 
         def covered(shares: dict[int, Floats]) -> None:
             for rank, share in shares.items():

@@ -83,6 +83,7 @@ class PlanJob:
         self._schedule: Body | None = None
         self._sent: ShardEndpoint | None = None
         self._producers = producers = epoch.view.producers_for(coupling, request.reader)
+        self._diameters = epoch.view.diameters(coupling)
         if cells := request.assignment:
             self._coupling = bundled = tiles.bundled(coupling)
             self._work(
@@ -173,7 +174,13 @@ class PlanJob:
                 s: codec.decode(answer, planner.SourceCells) for s, answer in answers.items()
             }
             return planner.build(
-                self._coupling, tile, source_cells, cores, self._excused, self._fellows
+                self._coupling,
+                tile,
+                source_cells,
+                cores,
+                self._excused,
+                self._fellows,
+                self._diameters,
             )
 
         self._work(build, self._tile_built)

@@ -170,12 +170,19 @@ def planned(
     producers = {"all": footprint(stored_run.view.specs[coupling.producer], sources)}
     index, shards = CellIndex(coupling.output.grid, sources), list(shards)
     fellows = [rank for ranks in shards for rank in ranks.values()]
+    largest = max((rank.grids[coupling.input.grid].cells.diameter() for rank in fellows), default=0)
+    sizes = producers["all"].diameter(coupling.output.grid), largest
     excused = [] if excused is None else excused
     for targets in shards:
         queries = planner.query(coupling, targets, producers)
         cells = {name: index.answer(query) for name, query in queries.items()}
         yield planner.build(
-            tiles.bundled(coupling), targets, cells, excused=excused, fellows=fellows
+            tiles.bundled(coupling),
+            targets,
+            cells,
+            excused=excused,
+            fellows=fellows,
+            diameters=sizes,
         )
 
 

@@ -154,7 +154,10 @@ def _plan_like(
         cells[name] = CellIndex(coupling.output.grid, sources).answer(query)
     coupling = coupling if old and old.direct else tiles.bundled(coupling)
     fellows = last_ranks(stored_run, coupling.consumer) if closes_seam(coupling) else {}
-    return planner.build(coupling, targets, cells, excused=[], fellows=fellows.values())
+    sizes = stored_run.view.diameters(coupling)
+    return planner.build(
+        coupling, targets, cells, excused=[], fellows=fellows.values(), diameters=sizes
+    )
 
 
 def _lacks_producers(stored_run: StoredRun, coupling: Coupling, news: list[ShardSchedule]) -> bool:
