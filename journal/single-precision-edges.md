@@ -122,3 +122,35 @@ A first stretch divided round-off by round-off at the seam, and left slivers in 
 **Cost.** Slivers are back, as in 0.5.0, where rounding leaves no trace, as in polygons' corners that are computed from 32-bit centres. So they are from an uneven 32-bit lattice
 to its exact polygons. A source that the target's seam cuts shares its error on each side alone. From 42,000 32-bit boxes to a lattice, weights take 216 ms against 173;
 between exact polygons, 275 against 337. Those are the best of 15 on a busy machine, where a tenth is noise.
+
+## Fine polygons
+
+**Problem.** The last row of the table above was worse than 0.5.0, which moved nothing and gave a uniform flux exactly.
+
+**Chosen.** Every earlier rule asked a corner, and a corner cannot know how fine its cells are. Now the pair of grids decides, once. If the largest source is 3.5 times as
+wide as the largest target, and the target is no lattice, no edge moves. Footprints had those sizes already. A broker of a large cluster gets at most two more for each input.
+
+These are the worst errors in a uniform flux from a 32-bit 0.1° grid at 280°E, 45°N, away from the rim. With no moves, all are under 3e-11.
+
+| Source and target | Before | Now | Links before, and now |
+| --- | --- | --- | --- |
+| Lattice to polygons, 0.01° | 1.4e-3 | 8e-12 | 8,820; 9,503 |
+| Lattice to polygons, 0.003° | 4.5e-3 | 3e-11 | 90,585; 92,717 |
+| Lattice to boxes, 0.01° | 7.6e-4 | 4e-16 | 8,460; 9,409 |
+| Polygons to polygons, 0.01° | 6.9e-4 | 2e-12 | 9,450; 9,593 |
+| Lattice to polygons, 0.1° and 0.033° | 2.6e-4, 4.1e-4 | The same | |
+| Lattice to a lattice, 0.01° | 8.4e-5 | The same | |
+| Lattice to polygons of 0.01°, with some of 0.1° | 1.4e-3 | The same | |
+
+**Cost.** Fine polygons have 0.5.0's slivers again. What lies outside their rim as given is a stray again: 1.7e-6 of that lattice, where it was 8e-8 or less. A new mask that
+takes the ratio across 3.5 changes weights by the rounding.
+
+| Not chosen; none was built | Why |
+| --- | --- |
+| Judge each target by its own width | Unlike neighbours would move their corner differently, and lose part of a total |
+| Go by the smallest target | Stored footprints lack it, and a rank's new footprint must equal its stored one. It would mend the last row |
+| Stretch every corner within a source | Grids that share no edge with it would no longer be exact |
+| Exact weights, and mask a cell that has only slivers | Their share is lost at every coast |
+
+**What stays.** Between grids of like size, a source that goes whole to its copy, whose area differs, cannot also give it a fraction of 1. So the fraction that 0.5.0 had there
+cannot be kept together with a total and with `clients9/12`. Slivers between polygons of two sizes were not tried again: removing them would bring this error back.

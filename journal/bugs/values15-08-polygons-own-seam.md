@@ -11,6 +11,6 @@ arrived 6e-6 too large for a 1° source. Between polygons of two sizes, one grid
 
 **Why the slivers stay.** Each of four rules that were built lost part of a total on some other pair of grids. The numbers are in ../single-precision-edges.md.
 
-**The price where there are none.** A fine polygon on a coarse source's rounded edge bears that rounding alone, 0.1% at 1 km. That is open too.
+**The price where there are none.** A fine polygon on a coarse source's rounded edge bore that rounding alone, 0.1% at 1 km. A fine grid now stays as given. One that also has coarse cells is still open.
 
 **Tests.** tests/runs/test_single_precision_seam.py, and two expected failures in tests/known_issues/test_masks.py.
