@@ -263,6 +263,7 @@ def _fitted(
             n: _reconverted(f, part.output) for n, f in version.fields.items() if n not in lost
         }
         for name in fields.keys() & part.input.fields.keys():
+            fields[name] = _conserved_as(fields[name], part.input.fields[name])
             if archived and not _is_corrected(version.fields[name], part, name):
                 continue
             try:
@@ -278,6 +279,12 @@ def _fitted(
             Version(version.until, fields, vectors, archived=archived or version.archived)
         )
     return fitted
+
+
+def _conserved_as(old: ReadField, now: ReadField) -> ReadField:
+    """So a read that cannot be conserved can be got past. Saved steps may be too few to gain it."""
+    is_same = (old.source, old.method) == (now.source, now.method)
+    return replace(old, conserve=now.conserve) if old.conserve and is_same else old
 
 
 def _reconverted(field: ReadField, output: OutputSpec) -> ReadField:

@@ -104,6 +104,8 @@ class ReadField(Struct, frozen=True, kw_only=True):
     """If it is not the input's."""
     scalar: bool | UnsetType = UNSET
     """Of an earlier version: it was read before its source had the other component of a vector."""
+    conserve: Literal["scale", "add"] | UnsetType = UNSET
+    """How it is corrected after the map, to keep its integral."""
     between: Between | UnsetType = UNSET
 
     def sent(self, output: OutputSpec) -> FieldSpec:
@@ -183,6 +185,16 @@ class InputSpec(Struct, frozen=True, kw_only=True):
     @property
     def fills_nearest(self) -> bool:
         return "nearest" in map(self.fill_of, self.fields)
+
+    def conserve_of(self, name: str) -> str:
+        """Empty too if its map conserves already."""
+        own = self.fields[name]
+        is_needed = self.weights or not own.method.startswith("conservative")
+        return (is_needed and own.conserve) or ""
+
+    @property
+    def conserves(self) -> bool:
+        return any(map(self.conserve_of, self.fields))
 
     def __post_init__(self) -> None:
         if self.delivery == "relayed":  # Only a stored run can say so.

@@ -54,6 +54,7 @@ def _can_turn(read: InputSpec, output: OutputSpec, pair: tuple[str, str]) -> boo
     return (
         (x.method, x.weight_by) == (y.method, y.weight_by)
         and are_filled_alike(read, pair)
+        and not (x.conserve or y.conserve)
         and _are_alike(x.sent(output), y.sent(output))
         and not any(each.conversion and each.conversion.offset for each in (x, y))
     )

@@ -182,7 +182,7 @@ def _leave_to_run_file(entry: Entry, linear: str, in_time: list[str], reader: st
     if stage := linear or "CONSERV" * bool(entry.conserv):
         raise ConfigError(
             f"{entry}: {stage} is not applied for a native component. Remove it from the entry. "
-            "The input's `units` or `expr` can scale a field, and its `method` can conserve."
+            "The input's `units` or `expr` can scale a field, and `conserve` keeps its integral."
         )
     if left := in_time + ["SCRIPR" if entry.scrip else "MAPPING"] * bool(entry.map_file):
         say(f"{entry}: {reader}'s input in the run file takes the place of {', '.join(left)}.")

@@ -82,7 +82,8 @@ def query(
         has_slopes = mapfile.needs_negatives(read.weights)
         if has_slopes and not mapfile.is_by_scrip(read.weights):
             return _put_to(patches, Query())  # Any invalid source stops a read at every rank.
-        if not (read.fills_nearest or has_slopes or mapfile.misstates_overlaps(read.weights)):
+        by_geometry = read.fills_nearest or read.conserves or has_slopes
+        if not (by_geometry or mapfile.misstates_overlaps(read.weights)):
             return _put_to(patches, Query(cells=linked))
 
     offered = {shard: expand(patch.cover) for shard, patch in patches.items()}
@@ -100,7 +101,9 @@ def query(
         bins |= _catchment(sources, cells, shares[0].whole_grid(), across[0])
     coarse = bins.reshape(COARSE, rows // COARSE, 2 * COARSE, -1).any(axis=(1, 3))
     near = [shard for shard, theirs in offered.items() if (theirs & coarse).any()]
-    return _put_to(patches if read.weights else near, Query(rows, squeeze(bins), linked))
+    return _put_to(
+        patches if read.weights or read.conserves else near, Query(rows, squeeze(bins), linked)
+    )
 
 
 def _put_to(shards: Collection[str], query: Query) -> dict[str, Query]:

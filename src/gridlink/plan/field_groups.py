@@ -41,6 +41,8 @@ class FieldGroup:
     extensive: bool
     filled: bool
     """Does a cell that no source covers take its nearest one's value?"""
+    conserved: bool
+    """Are its fields corrected after the map, to keep their integrals?"""
     fields: dict[str, FieldSpec]
     """By the consumer's names, in the order of their planes."""
     preparation: Preparation | None
@@ -127,6 +129,7 @@ class _Kind(NamedTuple):
     vector: bool
     extensive: bool
     filled: bool
+    conserved: bool
 
 
 class _Sorter:
@@ -185,7 +188,7 @@ class _Sorter:
         return derivation, [(place[plane], place[by]) for plane, by in sources]
 
     def _groups(self, vectors: Vectors, finely: bool) -> dict[_Kind, list[str]]:
-        """`finely` also sets apart the fields that are extensive, and those that are filled."""
+        """`finely` also sets apart the fields that are extensive, filled or conserved."""
         fields = self._read.fields
         components = dict.fromkeys(pair[k] for k in (0, 1) for pair in vectors)
         scalars = sorted(
@@ -196,7 +199,9 @@ class _Sorter:
             shared = finely and bool(self._spec(name).extensive)
             method = "conservative" if shared else fields[name].method
             filled = finely and not shared and self._read.fill_of(name) == "nearest"
-            kind = _Kind(method, bool(fields[name].weight_by), name in components, shared, filled)
+            weighted = bool(fields[name].weight_by)
+            conserved = finely and bool(self._read.conserve_of(name))
+            kind = _Kind(method, weighted, name in components, shared, filled, conserved)
             groups.setdefault(kind, []).append(name)
         return groups
 

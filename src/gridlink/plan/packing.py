@@ -126,15 +126,18 @@ class Unpacker:
 
     def __init__(self, coupling: Coupling, schedule: ShardSchedule) -> None:
         self._field_groups, self._schedule = field_groups(coupling), schedule
+        self._has_trailers = coupling.input.conserves
         self._programs: dict[int, list[Program]] = {}
 
     def delivery(self, rank: int, bundles: list[Buffer]) -> Buffer:
         """`bundles` are in the order of the rank's senders."""
         if rank not in self._programs:
             self._programs[rank] = [self._compile(rank, k) for k in range(len(self._field_groups))]
-        parts = [blocks.split(bundle, len(self._field_groups)) for bundle in bundles]
+        count = len(self._field_groups)
+        parts = [blocks.split(bundle, count + self._has_trailers) for bundle in bundles]
         calls = [(each, [part[k] for part in parts]) for k, each in enumerate(self._programs[rank])]
-        return _joined(_apply.combine_each(calls))
+        trailers = [part[count] for part in parts] if self._has_trailers else []
+        return _joined(_apply.combine_each(calls) + trailers)
 
     def _compile(self, rank: int, k: int) -> Program:
         field_group, found = self._field_groups[k], _gathering(self._schedule, rank, k)

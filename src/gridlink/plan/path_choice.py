@@ -38,7 +38,8 @@ class Traffic(NamedTuple):
 
 
 def may_be_direct(coupling: Coupling) -> bool:
-    return not coupling.reduced and coupling.input.delivery in ("auto", "direct")
+    read = coupling.input
+    return not (coupling.reduced or read.conserves) and read.delivery in ("auto", "direct")
 
 
 def is_direct(coupling: Coupling, traffic: Traffic, cores: float) -> bool:

@@ -20,11 +20,12 @@ def may_hold_originals(
 ) -> list[str]:
     """The consumer's shards to ask for their cells, with this one. Most inputs need none."""
     grid = coupling.input.grid
-    for_seam = closes_seam(coupling) and not rank.grids[grid].cells.rectilinear
-    if not (for_seam or coupling.input.budget):
+    always = closes_seam(coupling) and not rank.grids[grid].cells.rectilinear
+    always |= coupling.input.conserves
+    if not (always or coupling.input.budget):
         return []
     patches = {name: each.grids[grid] for name, each in sorted(consumers.items()) if each.grids}
-    if not (for_seam or any(patch.partial for patch in patches.values())):
+    if not (always or any(patch.partial for patch in patches.values())):
         return []
     own = expand(patches[shard].cover)
     return [name for name, patch in patches.items() if (expand(patch.cover) & own).any()]

@@ -14,7 +14,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from gridlink.grids.arrays import Bools, Floats, starts_of
+from gridlink.grids.arrays import Bools, Floats, Ints, starts_of
 from gridlink.regrid.sparse_operator import Index, SparseOperator
 from gridlink.regrid.stages import Stages
 
@@ -145,6 +145,17 @@ class WorkerPlan(Struct, frozen=True, eq=False):
     """The bytes of the values in those."""
 
 
+class Columns(Struct, frozen=True, eq=False):
+    """What some of a producer shard's cells add to the integrals of a conserved field group."""
+
+    cells: Ints
+    """Ascending. Each has its producer rank above its row of that one's piece."""
+    digits: Floats
+    """(2, digits, cells): the weights by the conservative map, and by the field group's own."""
+    signed: Bools
+    """Whether a cell is in a row with negative weights."""
+
+
 class Change(IntEnum):
     """How a plan differs from the one that it takes over from, if any."""
 
@@ -175,6 +186,8 @@ class ShardSchedule(Struct, frozen=True, eq=False, dict=True, omit_defaults=True
     change: Change = Change.NONE
     refusal: str = ""
     """Why it must serve no read. It was made so that an earlier plan can finish its own."""
+    columns: dict[str, list[Columns]] = {}
+    """By producer shard and conserved field group."""
 
     @property
     def fault(self) -> str:

@@ -70,9 +70,9 @@ def bundled(coupling: Coupling) -> Coupling:
 
 
 def divisible(coupling: Coupling, producers_a_rank: float) -> bool:
-    """A budget is of the whole grid. A staged field group's schedule is itself its sources'
+    """An integral is of the whole grid. A staged field group's schedule is itself its sources'
     geometry."""
-    if any(field_group.budget or field_group.staged for field_group in field_groups(coupling)):
+    if any(each.budget or each.conserved or each.staged for each in field_groups(coupling)):
         return False
     if coupling.input.weights:
         from gridlink.regrid.mapfile import has_negatives

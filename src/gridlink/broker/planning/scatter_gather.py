@@ -8,7 +8,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
 
-Question = type[m.QueryCells | m.QueryKept | m.AssignCells]
+Question = type[m.QueryCells | m.QueryKept | m.QueryColumns | m.AssignCells]
 ASKED_A_TURN = 64
 """Each may need a new connection, and a broker whose turn is long passes for dead."""
 _NEXT_TURN = 0.001

@@ -10,6 +10,7 @@ import numpy as np
 from gridlink.client.frame import Frame, Out
 from gridlink.client.frame_pool import Field, FramePool
 from gridlink.client.getting.budgets import budget, integrals
+from gridlink.client.getting.conservation import Corrections, correct, corrections
 from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Floats
 from gridlink.plan.field_groups import FieldGroup, field_groups, planes_of
@@ -170,9 +171,10 @@ class FrameAssembler:
         self._window = coupling.puts_in if coupling.input.windows else coupling.window
         first, *others = self._field_groups
         self._whole_fraction = partial(first.fraction, None)
-        self._plain = None if others or first.summing else first
+        self._conserves = coupling.input.conserves
+        self._plain = None if others or first.summing or self._conserves else first
         """Most inputs are one field group of weighted sums."""
-        self.builds_in_place = not any(
+        self.builds_in_place = not self._conserves and not any(
             each.summing or each.field_group.budget for each in self._field_groups
         )
         """Whether the kernels write each value once, and sound rows cannot be refused."""
@@ -192,7 +194,7 @@ class FrameAssembler:
             masks = _apply.finish(program, rows, memory, buffer.flags, plain.conversion)
             fraction = partial(plain.fraction, masks) if masks else self._whole_fraction
             return Frame(t, self._window(t), fields, fraction, None, self._specs)
-        count = len(self._field_groups)
+        count = len(self._field_groups) + self._conserves
         parts = [blocks.split(each, count) for each in rows]
         return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)], into)
 
@@ -209,9 +211,19 @@ class FrameAssembler:
         def fraction(name: str) -> Floats:
             return assemblers[field_group_of[name]].fraction(masks[field_group_of[name]], name)
 
+        def fill(each: FieldGroupAssembler, inbox: list[Buffer], converted: bool) -> Masks:
+            found = each.fill(layout, inbox, fields, converted, False, into)
+            if numbers:
+                share = partial(each.fraction, found)
+                correct(self._coupling, each.field_group, numbers, fields, share, converted)
+            return found
+
+        numbers: Corrections = {}
+        if self._conserves and (trailers := inboxes.pop()):
+            numbers = corrections(self._coupling, t, trailers)
         for assembler, inbox in zip(assemblers, inboxes, strict=True):
             if not assembler.field_group.budget:
-                masks.append(assembler.fill(layout, inbox, fields, plain, False, into))
+                masks.append(fill(assembler, inbox, plain))
                 continue
             sent = assembler.totals(layout, inbox)
             k = field_group_of[next(iter(assembler.planes))]
@@ -226,7 +238,7 @@ class FrameAssembler:
                 shares[name] = partial(share, name)
         for assembler, inbox in () if plain else zip(assemblers, inboxes, strict=True):
             if assembler.conversion:
-                assembler.fill(layout, inbox, fields)
+                fill(assembler, inbox, True)
         frame = Frame(t, self._window(t), fields, fraction, budgets, self._specs)
         frame._counted = shares
         return frame

@@ -1,0 +1,1 @@
+"""Integrals over a whole grid, of which each producer shard adds up its own part."""
