@@ -188,9 +188,13 @@ class RunHandle:
         """After a carryover, a `join` then takes `wide`, which masks fewer cells, for `narrow`."""
         widening.note(self.path, narrow.digest, wide.digest)
 
+    def may_remask(self, component: str) -> bool:
+        """Whether the last edit was made with `--remask`, after the component had joined."""
+        return may_remask(self._folder, component)
+
     def note_remasking(self, component: str, name: str, grid: Grid) -> None:
         """Under `--remask`, adds the component's last grid of that name to the `lineage`."""
-        if may_remask(self._folder, component):
+        if self.may_remask(component):
             for digest in self.stored_grids(component).get(name, set()) - {grid.digest}:
                 widening.note(self.path, digest, grid.digest, widening.REMASKED)
 
@@ -205,9 +209,14 @@ class RunHandle:
         """
         return admin.covers(self._folder, timeout)
 
-    def sourceless_ranks(self, component: str, input: str, timeout: float = 10) -> set[int]:
-        """Those for which `has_sources(input)` is false. `Timeout` until the input is planned."""
-        return sourceless_ranks(self._folder, component, input, timeout)
+    def sourceless_ranks(
+        self, component: str, input: str, timeout: float = 10, since: int | None = None
+    ) -> set[int]:
+        """Those for which `has_sources(input)` is false. `Timeout` until the input is planned.
+
+        The producer's earlier masks count too, if any read `since` that time has their puts.
+        """
+        return sourceless_ranks(self._folder, component, input, timeout, since)
 
     def detach(self, consumer: str, timeout: float = 10) -> None:
         """Ends its reads, so that it no longer holds up its producers."""

@@ -1,6 +1,7 @@
 """An archive goes on while its producer's mask and period change from day to day."""
 
 import numpy as np
+import pytest
 import xarray
 
 from gridlink import Grid
@@ -48,14 +49,15 @@ LON, LAT = np.meshgrid(np.arange(0.0, 60, 10), np.arange(0.0, 40, 10))
 DAILY = TEXT.format(DAY).replace('"2d"', '"1d"').replace('"x"', '"v"')
 
 
-def curvilinear(sea):
-    return Grid.polygons(np.add.outer(LON, [0, 10, 10, 0]), np.add.outer(LAT, [0, 0, 10, 10]), sea)
+def curvilinear(sea, **more):
+    corners = np.add.outer(LON, [0, 10, 10, 0]), np.add.outer(LAT, [0, 0, 10, 10])
+    return Grid.polygons(*corners, sea, **more)
 
 
-def one_day(run, sea, *options, cells=INDEX):
-    local.up(run.spec, run.folder, remask=True)
+def one_day(run, sea, *options, cells=INDEX, remask=True, **more):
+    local.up(run.spec, run.folder, remask=remask)
     ranks = [start_archiver(run, *options, rank=rank) for rank in range(2)]
-    with run.join("ocean", grid=curvilinear(sea), cells=cells) as ocean:
+    with run.join("ocean", grid=curvilinear(sea, **more), cells=cells) as ocean:
         ocean.put("out", t := ocean.restart_time, {"v": cells})
         ocean.checkpoint(t + DAY)
     results(ranks), run.down()
@@ -86,3 +88,59 @@ def test_an_archive_that_began_with_a_new_coast_goes_on_when_that_is_undone(star
     one_day(run, LAT >= 20, "--out", out)
     found = xarray.load_dataset(out / "sea_2030-02-02.nc").v[0]
     np.testing.assert_allclose(found, np.where(LAT >= 20, INDEX, np.nan))
+
+
+@pytest.mark.parametrize("options", [(), ("--region", "0,30,0,40"), ("--format", "zarr")])
+def test_a_mean_has_the_cells_that_dried_during_it_and_the_next_does_not(start_run, options):
+    text = DAILY.replace('"1d", reduce', '"3d", fill = 99, reduce')
+    run, is_region = start_run(text, up=False), "--region" in options
+    for sea in LAT >= 20, np.isin(LAT, [10, 20]), LAT == 10, LAT == 10:
+        one_day(run, sea, *options, cells=INDEX if is_region else INDEX[sea])
+    run = edit(run, text.replace("fill", 'delivery = "bundled", fill'))
+    for _ in range(2):
+        one_day(run, sea, *options, cells=INDEX if is_region else INDEX[sea], remask=False)
+    if "zarr" in options:
+        store = xarray.open_zarr(run.dir / "archive/sea.zarr", chunks=None)
+        first, second = store.isel(time=[0]), store.isel(time=[1])
+    else:
+        first, second = map(xarray.load_dataset, sorted(run.dir.glob("archive/*.nc")))
+    np.testing.assert_allclose(first.v_fraction[0, :, 0] * 3, [0, 2, 2, 1], rtol=1e-6)
+    for file, wet in (first, LAT >= 10), (second, sea):
+        np.testing.assert_allclose(file.v[0, :, :3], np.where(wet, INDEX, np.nan)[:, :3])
+    areas = curvilinear(None).area * EARTH_RADIUS**2
+    np.testing.assert_allclose(first.cell_area[1:, :3], areas[1:, :3])
+
+
+def test_a_month_has_the_cells_of_a_rank_that_dries_in_it(start_run):
+    halves = DAILY.replace(str(DAY), '"12h"').replace('_every = "1d"', '_every = "12h"')
+    run = start_run(halves, up=False)
+    for steps, sea in (range(3), LAT >= 10), (range(3, 56), LAT >= 20):
+        local.up(run.spec, run.folder, remask=True)
+        ranks = [start_archiver(run, "--monthly", rank=rank) for rank in range(2)]
+        with run.join("ocean", grid=curvilinear(sea)) as ocean:
+            for step in steps:
+                ocean.put("out", step * DAY // 2, {"v": INDEX})
+                ocean.checkpoint((step + 1) * DAY // 2)
+        results(ranks), run.down()
+    month = xarray.load_dataset(run.dir / "archive/monthly/sea_2030-02.nc")
+    np.testing.assert_allclose(month.v[0], np.where(LAT >= 10, INDEX, np.nan))
+    np.testing.assert_allclose(month.v_fraction[0, :, 0], [0, 3 / 56, 1, 1], rtol=1e-6)
+
+
+def test_a_store_keeps_the_areas_of_its_records_when_they_are_edited(start_run, tmp_path):
+    def area_in(folder):
+        return xarray.open_zarr(folder / "sea.zarr", chunks=None).cell_area / EARTH_RADIUS**2
+
+    run, zarr, own = start_run(DAILY, up=False), ("--format", "zarr"), curvilinear(None).area * 1.01
+    one_day(run, None, *zarr, model_area=own)
+    run = edit(run, DAILY.replace("reduce", 'areas = "model", reduce'))
+    local.up(run.spec, run.folder)
+    refused = [start_archiver(run, *zarr, rank=rank) for rank in range(2)]
+    with run.join("ocean", grid=curvilinear(None, model_area=own)) as ocean:
+        ocean.put("out", DAY, {"v": INDEX})
+        ocean.checkpoint(2 * DAY)
+    statuses = [rank.wait() for rank in refused]
+    np.testing.assert_allclose(area_in(run.dir / "archive"), own / 1.01)
+    assert all(statuses) and "changed the areas" in "".join(rank.output for rank in refused)
+    results([start_archiver(run, *zarr, "--out", tmp_path / "new", rank=n) for n in range(2)])
+    np.testing.assert_allclose(area_in(tmp_path / "new"), own)

@@ -192,7 +192,7 @@ class Peer:
         self._broker, self._end = broker, end
         self.closed, self._way = False, None
         self.segment = None if memory is None else Segment(memory)
-        self.silent_for = 0.0
+        self.silent_for, self.hung_up = 0.0, False
         self._line = None
         end.arrived = partial(broker.later, 0, self._read)
 
@@ -243,6 +243,7 @@ class Peer:
     def deliver(self, message, body):
         if message is None:
             self.silent_for = SILENCE if self._end.timed_out else 0.0
+            self.hung_up |= not self.closed
             self.close()
         else:
             if (

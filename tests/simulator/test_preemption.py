@@ -2,6 +2,7 @@
 
 from contextlib import nullcontext
 from itertools import count
+from unittest.mock import patch
 
 import pytest
 
@@ -10,6 +11,7 @@ from gridlink.client.getting.assembler import FrameAssembler
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without
+from tests.simulator.broker import Peer
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.preemption import CALLS, COMMIT, READ, freeze_at, interrupt_at
 from tests.simulator.scenario import INPUT
@@ -195,6 +197,27 @@ def test_a_read_in_place_is_right_only_if_near_spares_its_bundles(spared, monkey
         without.near_ignores_pins(monkeypatch)
     with nullcontext() if spared else pytest.raises(Breach, match=r"^wrong"):
         at_each_point(scenario, reach, (FrameAssembler.frame,), a_successor_reads_on)
+
+
+def test_a_read_in_place_is_finished_though_near_drops_the_rank():
+    """Begun again, it would raise with the model's array changed."""
+
+    def is_dropped(world, rank):
+        ends = [end.other for end in rank.ends]
+        for peer in peers:
+            if peer.segment and peer._end in ends:
+                peer.close()
+        a_successor_reads_on(world, rank)
+
+    def reach(world):
+        return after(world, AIR, "put", IN_PLACE)
+
+    def listed(peer, *arguments, real=Peer.__init__):
+        real(peer, *arguments), peers.append(peer)
+
+    scenario, peers = one_way(air={"delivery": "bundled"}, steps=12, timeouts=(None,)), []
+    with patch.object(Peer, "__init__", listed):
+        at_each_point(scenario, reach, (FrameAssembler.frame,), is_dropped)
 
 
 @pytest.mark.parametrize(

@@ -4,19 +4,26 @@ from gridlink.client.admin import _inspect, browse
 from gridlink.config.coupling import inputs_of
 from gridlink.errors import Timeout
 from gridlink.plan import codec
+from gridlink.plan.registration import seam_suffix
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.wire.folder import RunFolder
 
 
-def sourceless_ranks(folder: RunFolder, component: str, input: str, timeout: float) -> set[int]:
+def sourceless_ranks(
+    folder: RunFolder, component: str, input: str, timeout: float, since: int | None = None
+) -> set[int]:
     """Empty if the component has been detached. `Timeout` if some schedule is not made yet."""
     view, ranks, reached = browse(folder, timeout), set[int](), set[int]()
     inputs = inputs_of(view.specs, component) if component in view.specs else {}
     for part in inputs[input].each_part() if input in inputs else ():
         if (key := part.key) not in view.couplings:
             continue
-        if not (bodies := _inspect(folder, view, component, "schedule", key, timeout)):
-            raise Timeout(f"{key} is not planned yet.", component)
+        ends, bodies = enumerate(part.input.seams or (), 1), []
+        for seam in 0, *(seam for seam, end in ends if since is not None and since < end):
+            name = key + seam_suffix(seam)
+            if not (found := _inspect(folder, view, component, "schedule", name, timeout)):
+                raise Timeout(f"{key} is not planned yet.", component)
+            bodies += found
         for body in bodies:
             for rank, share in codec.decode(body.data, ShardSchedule).parts.items():
                 ranks.add(rank)

@@ -22,6 +22,8 @@ class Peer(Protocol):
     segment: Segment | None
     silent_for: float
     """How long the other end had been silent when the connection closed."""
+    hung_up: bool
+    """Whether it was the other end that closed it."""
 
     @property
     def closed(self) -> bool: ...

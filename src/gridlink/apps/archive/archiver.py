@@ -11,6 +11,7 @@ from functools import cache, partial
 from pathlib import Path
 
 from gridlink import Frame, Grid, Link
+from gridlink.apps.archive.dried import with_dried
 from gridlink.apps.archive.input_writer import InputWriter
 from gridlink.apps.archive.place import HIDDEN, Format, Place
 from gridlink.apps.archive.ranks import Ranks
@@ -56,13 +57,19 @@ def archive(
             yield grid
 
     grids, places = consumer.grids(offered), {}
+    following = {name for name, grid in grids.items() if grid in defaults}
     if region:
         grids |= {name: within(grid, region) for name, grid in grids.items() if name != SCALARS}
+    present = dict(grids)
     for name, coupling in consumer.couplings.items():
-        grid = grids[coupling.input.grid]
+        grid = present[key := coupling.input.grid]
         source = partial(grid_of, coupling.producer, coupling.output.grid)
-        target = Target(coupling, source() if grid in defaults else grid, source)
-        handle.note_remasking(consumer.name, coupling.input.grid, target.grid)
+        shown, dried = source() if grid in defaults else grid, None
+        if key in following:
+            grids[key], shown, dried = with_dried(consumer, key, grid, shown)
+        target = Target(coupling, shown, source, dried)
+        handle.note_remasking(consumer.name, key, shown)
+        handle.note_remasking(consumer.name, key, grids[key])
         places[name] = Place(handle, target, consumer.share(grid), out, monthly, format)
     ranks = Ranks(consumer, out / HIDDEN / "positions")
     with handle.as_archiver(), consumer.joined(grids, leave_on=KeyboardInterrupt) as link:
@@ -93,6 +100,8 @@ class _Rank:
         self._ranks, self._on_frame, self._pacer = ranks, on_frame, Pacer(consumer.handle)
         self._get = partial(patient_get, link, patient=consumer.inputs is not None)
         self._writers: dict[str, InputWriter] = {}
+        self._seams: dict[str, list[int]] = {}
+        """Those for which each writer was made. In the next, a rank may have lost its sources."""
         self._due = {name: max(link.next_time(name), c.first) for name, c in link.couplings.items()}
         self._ended: dict[str, int] = {}
         self._shown: tuple[str, int] | None = None
@@ -174,13 +183,15 @@ class _Rank:
         def look(frame: Frame) -> Frame:
             raise _Unread(frame)
 
+        seams = [part.seam_of(t) for part in self._link.couplings[name].each_part()]
         try:
-            if name not in self._writers:
+            if self._seams.get(name) != seams:
                 self._get(name, t, keep=look)
         except _Unread as unread:
             link, grid = self._link, self._grids[self._link.couplings[name].input.grid]
-            shares = Shares(self._consumer, link, name, grid)
+            shares = Shares(self._consumer, link, name, grid, t)
             self._writers[name] = writer = InputWriter(self._places[name], link, grid, shares)
+            self._seams[name] = seams
             self._persistently(name, partial(writer.catch_up, t, *unread.args))
             self._ranks.look(link, name, t, shares.writers)
         return self._writers[name]

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from dataclasses import replace
 from itertools import chain
 from pathlib import Path
 
@@ -227,6 +228,6 @@ class InputWriter:
         if not (version := version_at(self._coupling.input, self._coupling.window(t)[0])):
             return place.target, place.layout
         if version.until not in self._versions:
-            target = Target(self._coupling.at(t), place.target.grid, place.target.source)
+            target = replace(place.target, coupling=self._coupling.at(t))
             self._versions[version.until] = target, Layout(place.run, target, place.plain)
         return self._versions[version.until]

@@ -158,8 +158,7 @@ def _define_measures(
 
     area = define(
         "cell_area",
-        np.where(target.copies, 0, target.grid.cells().area_by(target.coupling.input.areas))
-        * EARTH_RADIUS**2,
+        target.area(target.coupling.input.areas),
         standard_name="cell_area",
         units="m2",
         comment=f"On a sphere of radius {EARTH_RADIUS:.0f} m. 0 for a copy of another cell.",

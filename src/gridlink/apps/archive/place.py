@@ -101,6 +101,21 @@ class Place:
             with exclusively(self.work / "lock"):
                 if unheeded := link.rewinds[writers.heeded() :]:
                     self._take_back(self.coupling.first_abandoned(min(unheeded)))
+        if self.cells:
+            self._refuse_other_areas(self.steps, self.file_of(unread))
+            self._refuse_other_areas(self.months, self.month_of(unread))
+
+    def _refuse_other_areas(self, store: Series | ZarrStore, name: str) -> None:
+        """A store has one `cell_area` for all its records. It shows which setting they had."""
+        if not isinstance(store, ZarrStore) or (stored := store.area_before(name)) is None:
+            return
+        exists = self.target.grid.mask.ravel()
+        alike = {by: (self.target.area(by) == stored)[exists].sum() for by in ("geometry", "model")}
+        if alike[self.coupling.input.areas] < max(alike.values()):
+            raise ConfigError(
+                f"An edit has changed the areas of {self.coupling.key}, and its store can have "
+                "only one cell_area. Choose another folder with --out: no read is lost."
+            )
 
     def _take_back(self, first: int) -> None:
         """Every step can be repeated. The writers' entries say that all were made."""

@@ -21,9 +21,9 @@ _LONGEST_PAUSE = 1.0
 class Shares:
     """Who writes which cells of one input. Every rank finds the same."""
 
-    def __init__(self, consumer: Consumer, link: Link, name: str, grid: Grid) -> None:
-        """After this rank's first get, though another shard's schedule may come later."""
-        sourceless = _sourceless_ranks(consumer, link, name)
+    def __init__(self, consumer: Consumer, link: Link, name: str, grid: Grid, t: int) -> None:
+        """After this rank's get at `t`, though another shard's schedule may come later."""
+        sourceless = _sourceless_ranks(consumer, link, name, t)
         with_cells = [rank for rank in range(link.spec.ranks) if consumer.share(grid, rank)]
         self.writers = [rank for rank in with_cells if rank not in sourceless] or with_cells[:1]
         """The first publishes the files."""
@@ -36,7 +36,7 @@ class Shares:
             self.bands = [consumer.share(grid, rank) for rank in ranks]
 
 
-def _sourceless_ranks(consumer: Consumer, link: Link, name: str) -> set[int]:
+def _sourceless_ranks(consumer: Consumer, link: Link, name: str, t: int) -> set[int]:
     if not link.run_id:  # In a replay no read is ever released.
         return set()
     if link.spec.ranks == 1:
@@ -44,7 +44,7 @@ def _sourceless_ranks(consumer: Consumer, link: Link, name: str) -> set[int]:
     pause = 0.01
     while True:
         with suppress(Timeout):
-            return consumer.handle.sourceless_ranks(link.component, name)
+            return consumer.handle.sourceless_ranks(link.component, name, since=t)
         consumer.handle.raise_if_stopped()
         time.sleep(pause := min(2 * pause, _LONGEST_PAUSE))
 

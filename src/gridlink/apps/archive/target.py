@@ -10,7 +10,7 @@ from msgspec import structs
 from gridlink import Frame, Grid
 from gridlink.apps.choices import same_edges
 from gridlink.errors import ConfigError
-from gridlink.geometry import Bools, Cells, Floats
+from gridlink.geometry import EARTH_RADIUS, Bools, Cells, Floats
 from gridlink.spec import ON_EARTH, Coupling, component_of, on_earth
 
 _ALONG_AXES = ("x", "y")
@@ -24,11 +24,20 @@ class Target:
     grid: Grid
     source: Callable[[], Grid]
     """It waits for the producer to join, so it is called only where directions matter."""
+    dried: Bools | None = None
+    """Cells that the grid masks, though saved puts may have them."""
 
     @cached_property
     def copies(self) -> Bools:
         """Halo and fold cells. The model's vectors there need not be those of the originals."""
-        return self.grid.cells().repeats()
+        copies = (cells := self.grid.cells()).repeats()
+        if self.dried is not None:
+            copies |= self.dried & structs.replace(cells, mask=cells.mask | self.dried).repeats()
+        return copies
+
+    def area(self, areas: str) -> Floats:
+        """In m², for an input with that setting."""
+        return np.where(self.copies, 0, self.grid.cells().area_by(areas)) * EARTH_RADIUS**2
 
     @cached_property
     def is_sources(self) -> bool:
@@ -46,7 +55,10 @@ class Target:
     def angle(self) -> Floats | None:
         """Of the axes along which vectors are written."""
         directed = self._components() or _has_angle(self.grid)
-        return self.source().cells().angle if directed and self.is_sources else None
+        angle = self.source().cells().angle if directed and self.is_sources else None
+        if angle is None or self.dried is None or (own := self.grid.cells().angle) is None:
+            return angle
+        return np.where(self.dried, own, angle)
 
     def names(self) -> dict[str, dict[str, str]]:
         """The attributes that change for each field whose name speaks of the source's axes."""
@@ -99,11 +111,16 @@ class Target:
         copies, pairs, turn = self.copies[band.start : band.stop], self.coupling.vectors, None
         reads = self.coupling.each_part()[0].input.fields.items()
         factors = {name: read.conversion.factor if read.conversion else 1 for name, read in reads}
+        dried = np.zeros_like(copies) if self.dried is None else self.dried[band.start : band.stop]
+        blank = copies | dried
         if pairs:
             index = np.arange(band.start, band.stop)
             given = wanted = joined.cells(index)
             if self.is_sources:
                 wanted = self.source().cells(index)
+                if given.angle is None and dried.any():
+                    known = dried & (wanted.area() > 0)
+                    wanted = structs.replace(wanted, mask=wanted.mask | known)
                 if self.angle() is None:  # Nothing in the file would tell of other axes.
                     wanted = structs.replace(wanted, angle=None)
             elif not keep_axes:
@@ -118,12 +135,13 @@ class Target:
                 ratio = factors[x] / factors[y]  # They may have been converted to unlike units.
                 fields[x] = turn[0, 0] * frame[x] + turn[0, 1] * ratio * frame[y]
                 fields[y] = turn[1, 0] / ratio * frame[x] + turn[1, 1] * frame[y]
-            if copies.any():
-                for name, field in fields.items():
-                    fields[name] = np.ma.masked_array(
-                        field.data, np.ma.getmaskarray(field) | copies
-                    )
-            return Frame(frame.time, frame.window, fields, lambda n: frame.fraction(n) * ~copies)
+            absent = copies if self.coupling.seam_of(frame.time) else blank
+            for name, field in fields.items() if blank.any() else ():
+                missing = np.ma.getmaskarray(field) | absent
+                if absent is copies:  # `fill` is not for land.
+                    missing |= dried & (frame.fraction(name) == 0)
+                fields[name] = np.ma.masked_array(field.data, missing)
+            return Frame(frame.time, frame.window, fields, lambda n: frame.fraction(n) * ~absent)
 
         return fit
 

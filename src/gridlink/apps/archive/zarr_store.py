@@ -77,6 +77,15 @@ class ZarrStore:
         _commit(self._path, old | new, at + 1)
         self._has_grid = True
 
+    def area_before(self, name: str) -> NDArray[Any] | None:
+        """Each cell's, if any record comes before that one."""
+        if self.names() == self.names(name):
+            return None
+        metadata = self._metadata()
+        ties = (each["cell_measures"] for each in metadata.values() if "cell_measures" in each)
+        key = next(ties).removeprefix("area: ")
+        return _unpacked(self._path / key / _key([], len(metadata[f"{key}/.zarray"]["shape"])))
+
     def _retired(self, source: netCDF4.Dataset, old: _Metadata) -> _Cells:
         """Cells that no rank tells of since the coast moved. Earlier records need their places."""
         if "cell_area/.zarray" not in old:

@@ -26,20 +26,25 @@ class Pins:
         self._hold(self.segments, time + 1, read)
 
     def forget(self, peer: Peer) -> None:
-        if segment := self.segments.pop(peer, None):
-            _give_up(segment)
+        """Once its connection has closed. If near closed it, the rank may still be building."""
+        if segment := self.segments.get(peer):
+            segment.close()
+            if segment.words[PINNED] > 0 and not peer.hung_up:
+                self._env.later(_LOOK_AGAIN, partial(self.forget, peer))
+            else:
+                _give_up(self.segments.pop(peer))
 
     def _hold(self, segments: dict[Peer, Segment], pin: int, read: PendingRead) -> None:
         """This goes on after the epoch has ended."""
         pinned = {peer: each for peer, each in segments.items() if each.words[PINNED] == pin}
         for peer, segment in pinned.items():
-            if peer.closed:
+            if peer.hung_up:
                 _give_up(segment)
         if pinned:
             self._env.later(_LOOK_AGAIN, partial(self._hold, pinned, pin, read))
 
 
 def _give_up(segment: Segment) -> None:
-    """Its connection has ended. Should the rank live, it finds its words closed."""
+    """It pins nothing, or has hung up. Should the rank live, it finds its words closed."""
     segment.close()
     segment.words.close(PINNED)

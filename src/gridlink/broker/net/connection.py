@@ -51,12 +51,12 @@ class Connection:
         "_lane",
         *("_channel", "_descriptor", "_network", "_owner", "_poller", "_queued", "_reading"),
         *("_received", "_sending", "_shared", "_watched", "closed", "segment", "silent_for"),
-        *("_deferred", "_line"),
+        *("_deferred", "_line", "hung_up"),
     )
 
     def __init__(self, owner: Owner, sock: socket.socket, expect: Hello | None) -> None:
         self._owner, self._poller = owner, owner.poller
-        self.closed = self._queued = self._deferred = False
+        self.closed = self.hung_up = self._queued = self._deferred = False
         self.segment: Segment | None = None
         self.silent_for = 0.0
         self._lane: Lane | None = None
@@ -272,6 +272,8 @@ class Connection:
     def _fail(self, error: OSError) -> None:
         if isinstance(error, Refused):
             log.warning("closed a connection that sent %s", error)
+        elif isinstance(error, ConnectionError) and not self.closed:
+            self.hung_up = True
         self._note_silence(error)
         self.close()
 

@@ -11,6 +11,7 @@ from gridlink.wire.segment import Segment
 class FailedDial:
     segment: Segment | None = None
     silent_for = 0.0
+    hung_up = False
     closed = True
 
     def send(self, message: Message, body: Body | None = None) -> None:

@@ -266,8 +266,9 @@ class Registry:
         def failed(failure: Failure) -> None:
             peer.send(m.Failed(inspect.ticket, failure))
 
-        coupling = self._state.couplings.get(inspect.name)
-        blob = self._state.schedules.get(plan_name(coupling)) if coupling else None
+        key, *seam = inspect.name.partition(SEAM)
+        coupling = self._state.couplings.get(key)
+        blob = self._state.schedules.get(plan_name(coupling) + "".join(seam)) if coupling else None
         if inspect.what in ("piece", "latest"):
             is_latest = inspect.what == "latest"
             if is_latest and (data := latest_puts.take(self._state, inspect.name)) is not None:

@@ -1,0 +1,59 @@
+"""Cells that the source has masked since the archiver last joined on its grid.
+
+A consumer's mask holds from its next read, but saved puts keep theirs. So the archiver joins with
+those cells too, and masks them itself in each read that has no such put.
+"""
+
+import numpy as np
+from msgspec import structs
+
+from gridlink import Grid
+from gridlink.apps.consumer import Consumer
+from gridlink.geometry import Bools, Cells
+
+
+def with_dried(
+    consumer: Consumer, name: str, grid: Grid, shown: Grid
+) -> tuple[Grid, Grid, Bools | None]:
+    """The grid to join with; the one that the files show, which places those cells; and which."""
+    handle, who, unchanged = consumer.handle, consumer.name, (grid, shown, None)
+    digests = handle.stored_grids(who).get(name) if handle.carried_spec(who) else None
+    if not digests or grid.digest in digests:
+        return unchanged
+    old, now = handle.stored_cells(who)[name], grid.cells()
+    if not _are_alike(old, now) or not (dried := old.mask & ~now.mask).any():
+        return unchanged
+    reads = (each.input for each in consumer.couplings.values() if each.input.grid == name)
+    if handle.may_remask(who) and not any(read.seams for read in reads):
+        return unchanged
+    cells = Cells.merge([old.take(dried), now])
+    wide = _grid(cells, cells.mask)
+    if np.array_equal(cells.mask, old.mask):
+        (wide.digest,) = digests
+    if shown.digest == grid.digest:
+        shown = _grid(cells, now.mask)
+        shown.digest = grid.digest
+    return wide, shown, dried
+
+
+def _are_alike(old: Cells, now: Cells) -> bool:
+    """In the cells that neither masks."""
+    if (tuple(old.shape), len(old)) != (now.shape, len(now)):
+        return False
+    parts = (structs.astuple(each.take(old.mask & now.mask)) for each in (old, now))
+    return all(map(np.array_equal, *parts))
+
+
+def _grid(cells: Cells, mask: Bools) -> Grid:
+    across, up = cells.lon_centres, cells.lat_centres
+    grid = Grid(
+        tuple(cells.shape),
+        cells.lon,
+        cells.lat,
+        mask=mask,
+        centres=None if across is None or up is None else (across, up),
+        model_area=cells.model_area,
+        angle=cells.angle,
+    )
+    grid.parallels = bool(cells.parallels)
+    return grid
