@@ -88,7 +88,6 @@ def test_a_fine_polygon_does_not_bear_its_sources_rounding_alone():
     promised(abs(found - 1).max() < np.spacing(np.float32(280)), found)
 
 
-@open_bug("level/05")
 def test_an_archived_mean_has_the_cells_that_dried_during_it(start_run):
     run = start_run(coast.DAILY.replace('"1d", reduce', '"2d", reduce'), up=False)
     coast.one_day(run, coast.LAT >= 10), coast.one_day(run, coast.LAT >= 20)
