@@ -198,7 +198,7 @@ class CursorReporter:
 
     def left(self, session: RankSession) -> None:
         if (watch := self.watched.get(session.rank)) and watch.session is session:
-            watch.ended = True
+            watch.ended = session.peer.hung_up  # If near has dropped it, its get may yet return.
 
     def unnote(self, rank: int, read: int) -> None:
         """Its get did not return, and the cursor now says so."""
