@@ -41,6 +41,7 @@ from gridlink.config.history import in_history
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, StepReleased
 from gridlink.grids.grid import Grid
+from gridlink.grids.mapped import for_run
 from gridlink.plan import codec
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import Registration, grid_label, register
@@ -244,7 +245,8 @@ def enter(
 ) -> Link:
     run = locator.manifest.run
     try:
-        registration, grids = _register(spec, grid, cells, halo, rank)
+        with for_run(locator.folder.path):
+            registration, grids = _register(spec, grid, cells, halo, rank)
         make_link: Callable[..., Link] = Link
         if recording := "" if guest else os.environ.get(RECORD):
             from gridlink.client.offline.replay import claim_recording, recorder

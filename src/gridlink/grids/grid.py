@@ -4,7 +4,8 @@ import math
 import os
 from collections.abc import Mapping
 from copy import copy
-from functools import cached_property
+from functools import cached_property, partial
+from pathlib import Path
 from typing import Any, Literal, cast
 
 import numpy as np
@@ -29,7 +30,8 @@ from gridlink.grids.copies import Copies
 from gridlink.grids.edges import numbers
 from gridlink.grids.index import LazyIndex
 from gridlink.grids.labelled import check_arguments
-from gridlink.grids.readings import replaceable
+from gridlink.grids.mapped import Mapped, read_once
+from gridlink.grids.readings import replaceable, replaced
 
 _SMALL = 1 << 18
 """Up to this many cells, `index` is an ordinary array."""
@@ -70,6 +72,7 @@ class Grid:
         self.refusal = ""
         """Why only a run that was begun on this grid may join with it, if that is so."""
         self._copies: Copies | None = None
+        self._mapped: Mapped | None = None
         self.standing_copy: Literal["owned", "first", "first, unchecked"] = "owned"
         """Which one counts, of a cell that was given twice."""
 
@@ -197,14 +200,45 @@ class Grid:
     @classmethod
     def from_file(cls, path: str | os.PathLike[str], **options: Any) -> "Grid":
         """The grid in a CF, SCRIP, UGRID, ESMF mesh, MPAS, FMS or OASIS file."""
+        read = partial(cls._read, path, options)
+        found = read() if replaced() else read_once(Path(path), options, read)
+        grid = cls._of_mapped(found) if isinstance(found, Mapped) else found
+        grid.read_from = os.path.abspath(path), options
+        return grid
+
+    @classmethod
+    def _read(cls, path: str | os.PathLike[str], options: Mapping[str, Any]) -> "Grid":
         from gridlink.grids.files import read_grid
 
         try:
-            grid = read_grid(cls, path, options)
+            return read_grid(cls, path, options)
         except ConfigError as error:
-            grid = refused_file(error, path, options)
-        grid.read_from = os.path.abspath(path), options
+            return refused_file(error, path, options)
+
+    @classmethod
+    def _of_mapped(cls, mapped: Mapped) -> "Grid":
+        header, arrays = mapped.header, mapped.arrays
+        across, up = arrays.get("lon_centres"), arrays.get("lat_centres")
+        grid = cls(
+            header.shape,
+            arrays["lon"],
+            arrays["lat"],
+            mask=None,
+            centres=None if across is None or up is None else (across, up),
+            model_area=arrays.get("model_area"),
+            angle=arrays.get("angle"),
+        )
+        grid._mapped, grid._mask_bits = mapped, np.frombuffer(header.mask_bits, np.uint8)
+        grid.digest, grid.parallels = header.digest, header.parallels
         return grid
+
+    def _mend(self, index: Ints | None) -> None:
+        """Go back to the grid's own file, if these cells are damaged in the run's copy."""
+        if self._mapped and not self._mapped.is_sound(index):
+            whole = self.read_from and self._read(*self.read_from)
+            if not whole or whole.digest != self.digest:
+                raise ConfigError("the run's copy of this grid was damaged. Read the grid again.")
+            vars(self).update(vars(whole), read_from=self.read_from)
 
     def with_bits_of(self, stored: Cells, digest: str) -> "Grid | None":
         """A copy that has these cells and this digest, if they differ from it only by round-off.
@@ -307,6 +341,7 @@ class Grid:
             chosen = distinct(checked_indices(index, self.size))
             place = self._places(chosen)
             exists = self._exists(place)
+        self._mend(None if index is None else chosen)
         geometry = slice(None) if self.is_rectilinear else place
         return Cells(
             shape=self.shape,

@@ -150,7 +150,8 @@ def bare(grid: Grid) -> Grid:
     """Only the cells and the mask, which is all that a stored archiver may have joined with."""
     if grid.is_rectilinear:
         return same_edges(grid.lon, grid.lat, grid.mask)
-    lon, lat = (corners.reshape(*grid.shape, -1) for corners in (grid.lon, grid.lat))
+    cells = grid.cells()
+    lon, lat = (corners.reshape(*grid.shape, -1) for corners in (cells.lon, cells.lat))
     return Grid.polygons(lon, lat, grid.mask, parallels=False)
 
 

@@ -18,6 +18,7 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.files import classic, hdf5
 from gridlink.grids.files.missing import as_numbers, is_marked, is_out_of_range, with_its_sign
+from gridlink.grids.mapped import depend_on
 from gridlink.util.wording import suggestion
 
 MAX_CELLS = 50_000_000
@@ -246,6 +247,7 @@ def _check_format(path: Path) -> classic.Image | None:
 def open_file(path: str | os.PathLike[str]) -> Iterator[File]:
     """Open a local netCDF file. Other threads' files wait until it is closed."""
     path = Path(path)
+    depend_on(path)
     image: Any = _check_format(path)
     with _LIBRARY, np.errstate(all="ignore"):
         with _reading(path):

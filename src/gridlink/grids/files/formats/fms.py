@@ -10,6 +10,7 @@ from gridlink.grids.files.netcdf import File, listing, open_file
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat, Outline, per_cell, quadrilaterals, table_shape
 from gridlink.grids.files.units import read_degrees, steradians
+from gridlink.grids.mapped import depend_on
 
 OPTIONS = ("grid",)
 
@@ -46,6 +47,7 @@ def _locate(file: File, name: str, folder: str) -> Path:
     """Beside the file that names it, or else in the folder that this file records."""
     folders = ["", *(file.strings(folder) if folder in file else ())]
     for path in (file.path.parent / other / name for other in folders):
+        depend_on(path)
         if os.path.isfile(path):
             return path
     raise file.error(f'it names the file "{name}", which is missing. Put that beside it.')

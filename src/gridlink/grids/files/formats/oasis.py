@@ -11,6 +11,7 @@ from gridlink.grids.files.netcdf import File, listing, open_file
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import Outline, per_cell, table_shape
 from gridlink.grids.files.units import read_degrees, steradians
+from gridlink.grids.mapped import depend_on
 
 OPTIONS = ("grid", "bounds")
 
@@ -61,7 +62,7 @@ def read(file: File, options: Options) -> Outline:
 @contextmanager
 def _holder(grids: File, variable: str, sibling: str) -> Iterator[File | None]:
     """The file that holds a variable: the grids file itself, the one beside it, or none."""
-    path = grids.path.with_name(sibling)
+    depend_on(path := grids.path.with_name(sibling))
     if variable in grids or not path.exists():
         yield grids if variable in grids else None
     else:

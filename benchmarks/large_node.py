@@ -1,0 +1,151 @@
+"""Two large nodes of a kilometre-scale run, one for each model: set-up, memory and exchange.
+
+Each model's grid is a file of polygons, of which all are masked but one node's share.
+"""
+
+import argparse
+import math
+import multiprocessing
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import psutil
+
+import gridlink
+from gridlink.util.threads import ONE_THREAD
+from gridlink.wire.folder import RunFolder
+
+_MODELS = {"ocean": ("air", "b0", 0.0), "air": ("ocean", "b1", 0.3)}
+"""Each one's partner, broker, and the slant of its meridians."""
+_PATIENCE = 600
+
+
+def write_grid(path: Path, options: argparse.Namespace, slant: float) -> list[Any]:
+    """Gives each rank's cells, which are a compact part of a disc on the equator."""
+    import netCDF4
+
+    rows = math.isqrt(max(options.whole, 3 * options.cells) // 2)
+    step = 170 / rows
+    row, column = np.divmod(np.arange(2 * rows * rows), 2 * rows)
+    lat = (row + 0.5) * step - 85
+    lon = (column + 0.5) * step - 170 + slant * lat
+    own = np.sort(np.argpartition(np.hypot(lon, lat), options.cells)[: options.cells])
+    up, across = step * (np.array([[0, 0, 1, 1], [0, 1, 1, 0]]) - 0.5)
+    with netCDF4.Dataset(path, "w") as file:
+        file.createDimension("cells", len(lon))
+        file.createDimension("corners", 4)
+        file.createVariable("grid_imask", "i1", "cells")[:] = np.bincount(own, minlength=len(lon))
+        for name, centres, offsets in (("lon", lon, across + slant * up), ("lat", lat, up)):
+            for kind, values in (("center", centres), ("corner", centres[:, None] + offsets)):
+                dimensions = ("cells", "corners")[: values.ndim]
+                variable = file.createVariable(f"grid_{kind}_{name}", "f8", dimensions)
+                variable[:], variable.units = values, "degrees"
+    bands = np.array_split(own, count := math.gcd(options.ranks, 8))
+    by_column = (band[np.argsort(column[band], kind="stable")] for band in bands)
+    return [np.sort(c) for band in by_column for c in np.array_split(band, options.ranks // count)]
+
+
+def run_file(options: argparse.Namespace) -> str:
+    fields = [f"f{k}" for k in range(options.fields)]
+    return f'storage.recover = "together"\ntimeouts.lost = "{_PATIENCE}s"\n' + "".join(
+        f'[components.{name}]\nranks = {options.ranks}\ngrid = "{name}.nc"\n'
+        f"checkpoint_every = 1200\noutputs.state = {{ every = 1, fields = {fields} }}\n"
+        f'inputs.other = "{partner}.state"\n'
+        for name, (partner, _, _) in _MODELS.items()
+    )
+
+
+def rank(options: Any, name: str, number: int, cells: Any, shared: Any) -> None:
+    barrier, due, results = shared
+    os.environ["GRIDLINK_BROKER"] = _MODELS[name][1]
+    spans = []
+    try:
+        join = gridlink.join
+        barrier.wait()
+        started = time.time()
+        with join(name, rank=number, cells=cells) as link:
+            for step in range(options.steps + 1):
+                fields = {f"f{k}": np.full(len(cells), step + k / 7) for k in range(options.fields)}
+                if step:
+                    barrier.wait()
+                    time.sleep(max(0, due.value - time.time()))
+                began = time.time()
+                link.put("state", step, fields)
+                frame = link.get("other", step)
+                spans.append((began, time.time()))
+                barrier.wait()
+                for field, values in fields.items():
+                    assert np.ma.count(frame[field]) and np.ma.allclose(frame[field], values)
+            results.put((started, spans))
+            barrier.wait()
+    except BaseException:
+        barrier.abort()
+        raise
+
+
+def memory(pid: int, file: str, key: str) -> float:
+    """In GB."""
+    return 1024e-9 * int(Path(f"/proc/{pid}/{file}").read_text().split(f"\n{key}:")[1].split()[0])
+
+
+def measure(options: argparse.Namespace, top: Path, cells: dict[str, list[Any]]) -> None:
+    spawn = multiprocessing.get_context("spawn")
+    barrier, results = spawn.Barrier(2 * options.ranks + 1, timeout=_PATIENCE), spawn.SimpleQueue()
+    shared = barrier, (due := spawn.RawValue("d")), results
+    ranks = [
+        spawn.Process(target=rank, args=(options, name, k, own, shared), daemon=True)
+        for name in _MODELS
+        for k, own in enumerate(cells[name])
+    ]
+    for each in ranks:
+        each.start()
+    for _ in range(options.steps + 1):
+        due.value = time.time() + 0.002 * options.ranks  # A barrier lets its ranks go one by one.
+        barrier.wait()
+        barrier.wait()
+    started, spans = map(np.array, zip(*(results.get() for _ in ranks), strict=True))
+    cards = [RunFolder(top / "run").card(broker) for _, broker, _ in _MODELS.values()]
+    brokers, pids = [card.pid for card in cards if card], [each.pid or 0 for each in ranks]
+    node = sum(memory(pid, "smaps_rollup", "Pss") for pid in brokers + pids) / 2
+    peaks = [[memory(pid, "status", "VmHWM") for pid in some] for some in (brokers, pids)]
+    barrier.wait()
+    for each in ranks:
+        each.join()
+    began, ended = spans.max(axis=0).T
+    exchanges = 1e3 * (ended - spans[:, :, 0].min(axis=0))[options.steps // 4 + 1 :]
+    print(f"joins: {began[0] - started.max():.1f} s")
+    print(f"first frames after the last join: {ended[0] - began[0]:.2f} s")
+    print(f"exchange, mean and worst: {exchanges.mean():.0f}, {exchanges.max():.0f} ms")
+    print(f"a node's memory at the end: {node:.2f} GB; its broker's peak: {max(peaks[0]):.2f}")
+    print(f"a rank's peak, median and largest: {np.median(peaks[1]):.3f}, {max(peaks[1]):.2f} GB")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.large_node", description=__doc__)
+    parser.add_argument("--ranks", type=int, default=128, help="on each node")
+    parser.add_argument("--cells", type=int, default=90_000, help="on each node")
+    parser.add_argument("--whole", type=int, default=18_000_000, help="cells in each grid's file")
+    parser.add_argument("--fields", type=int, default=20)
+    parser.add_argument("--steps", type=int, default=40)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        top, command = Path(folder), [sys.executable, "-m", "gridlink"]
+        os.environ.update(ONE_THREAD, GRIDLINK_RUN=f"{top}/run")
+        cells = {name: write_grid(top / f"{name}.nc", options, m[2]) for name, m in _MODELS.items()}
+        (top / "run.toml").write_text(run_file(options))
+        up = [*command, "up", f"{top}/run.toml", "--brokers=2", "--simulate-machines"]
+        subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
+        try:
+            measure(options, top, cells)
+        finally:
+            subprocess.run([*command, "down"], check=True, stdout=subprocess.DEVNULL)
+
+
+if __name__ == "__main__":
+    main()

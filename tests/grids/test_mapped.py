@@ -1,0 +1,109 @@
+"""In a run, one rank reads a large grid's file, and all map the result."""
+
+import multiprocessing
+import os
+import pickle
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from gridlink import Grid
+from gridlink.errors import ConfigError
+from gridlink.grids import files, mapped
+from gridlink.plan import codec
+from tests.grids import shapes
+from tests.grids.gridfiles import axes, write
+
+
+@pytest.fixture
+def path(tmp_path, monkeypatch):
+    (tmp_path / "run.json").touch()
+    monkeypatch.setenv("GRIDLINK_RUN", str(tmp_path))
+    monkeypatch.setattr(mapped, "LARGE", 0)
+    monkeypatch.setattr(mapped, "SETTLED", 0.05)
+    monkeypatch.setattr(files, "read_grid", Mock(wraps=files.read_grid))
+    shapes.save(shapes.with_land(shapes.rotated(80)), tmp_path / "grid.nc")
+    return tmp_path / "grid.nc"
+
+
+def content(grid, index=None):
+    return grid.digest, bytes(codec.encode(grid.cells(index))), bytes(grid.packed_mask())
+
+
+def copy_of(path):
+    (found,) = (each for each in (path.parent / "grids").iterdir() if not each.suffix)
+    return found
+
+
+def test_it_is_read_once_and_is_the_same_grid(path):
+    grids = [Grid.from_file(path), Grid.from_file(path)]
+    assert files.read_grid.call_count == 1
+    for grid in [*grids, pickle.loads(pickle.dumps(grids[0]))]:
+        for index in ([5, 9000, 12_799], [], None):
+            assert content(grid, index) == content(Grid._read(path, {}), index)
+
+
+def test_of_ranks_that_start_together_one_reads(path):
+    def rank():
+        start.wait()
+        reads.put((Grid.from_file(path).digest, files.read_grid.call_count))
+
+    fork = multiprocessing.get_context("fork")
+    start, reads = fork.Barrier(4), fork.Queue()
+    ranks = [fork.Process(target=rank) for _ in range(4)]
+    for each in ranks:
+        each.start()
+    digests, counts = zip(*(reads.get(timeout=120) for _ in ranks), strict=True)
+    for each in ranks:
+        each.join()
+    assert (len(set(digests)), sum(counts)) == (1, 1)
+
+
+def test_other_options_and_changed_files_are_read_anew(path):
+    def check(**options):
+        assert content(Grid.from_file(path, **options)) == content(Grid._read(path, options))
+
+    check()
+    check(mask=False)
+    shapes.save(shapes.with_land(shapes.rotated(80), seed=1), path)
+    check()
+    for every in (2, 3):
+        wet = (np.arange(80 * 160).reshape(80, 160) % every == 0) * 1
+        write(path.with_name("mask.nc"), {"wet": ("y x", wet)})
+        check(mask_file=path.with_name("mask.nc"), mask="wet", mask_keep=1)
+
+
+def test_a_file_that_appears_beside_an_oasis_grid_counts(path):
+    lon, lat = np.meshgrid(np.arange(2.0, 60, 4), np.arange(-28.0, 30, 4))
+    write(path.with_name("grids.nc"), {"air.lon": ("y x", lon + lat / 9), "air.lat": ("y x", lat)})
+    own = 1.01 * Grid.from_file(path.parent, mask=False).area
+    write(path.with_name("areas.nc"), {"air.srf": ("y x", own)})
+    assert (Grid.from_file(path.parent, mask=False).cells().model_area == own.ravel()).all()
+
+
+@pytest.mark.parametrize("cut", [False, True])
+@pytest.mark.parametrize("at", [0, 7, 12, 300, 50_000, -1])
+def test_a_damaged_copy_is_passed_over_and_made_again(path, at, cut):
+    true = content(Grid.from_file(path))
+    stored = bytearray(copy_of(path).read_bytes())
+    stored[at] ^= 1
+    copy_of(path).write_bytes(stored[:at] if cut else stored)
+    assert content(Grid.from_file(path)) == content(Grid.from_file(path)) == true
+    files.read_grid.reset_mock()
+    assert content(Grid.from_file(path)) == true
+    assert not files.read_grid.called
+
+
+def test_a_full_disk_costs_only_memory(path, monkeypatch):
+    monkeypatch.setattr(os, "link", Mock(side_effect=OSError))
+    assert content(Grid.from_file(path)) == content(Grid._read(path, {}))
+    assert [each.suffix for each in (path.parent / "grids").iterdir()] == [".lock"]
+
+
+def test_a_rectilinear_grid_and_a_refused_one_are_as_outside_a_run(path):
+    write(path, axes())
+    for _ in range(2):
+        assert Grid.from_file(path).is_rectilinear
+        with pytest.raises(ConfigError, match="no variable"):
+            Grid.from_file(path, mask="wet")
