@@ -15,7 +15,6 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import psutil
 
 import gridlink
 from gridlink.util.threads import ONE_THREAD
