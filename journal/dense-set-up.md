@@ -28,7 +28,7 @@ and turns take about 2 ms, for the pair and for its ranks together.
 
 ## No first frames on 995 machines
 
-The failure itself has not been repeated. Three things were found that get worse with size.
+Three things were found first that get worse with size. The likely cause came later, and is in the next section.
 
 - **A survey stalled the coordinator.** When a call has waited a second, each waiting rank named every shard that it lacked, and each producer
   shard every rank that waited. Built from made-up reports of 400 and 536 machines, one coupling's survey had 32 MB, and took 2.1 and 3.8 s in a
@@ -37,14 +37,44 @@ The failure itself has not been repeated. Three things were found that get worse
 - **One turn dialled every partner.** Dialling gives up the GIL several times. Beside two busy planning threads, 900 dials took 0.3 to 1.5 s on four
   cores, and a broker passes for dead after 1.1 s. On one core they took 0.07 s, so this is not what struck those machines. A turn now asks 64 shards.
 - **Moves feed on each other.** On one host, 256 brokers had their first frames in 18 s, with 13 moves. With 400, at a load of 570, it took 56 s
-  and 548 moves. Each move has every partner send its table again. Nothing was done about that.
+  and 548 moves. Each move has every partner send its table again.
 
 The broker of a machine that was still ending the run before would also have held the benchmark's fixed port. One missing machine is enough.
 
+## A storm of redialling
+
+On those machines, the first packet to a peer can take seconds. Every connection had the timeouts that suit heartbeats: 4 s to connect, and an end after
+one lost probe. A broken one brought a second connection for pings, as frail as the first, and after a second a tunnel, which is two more. When the
+pings' connection timed out, it closed the others. So with N² connections, lateness made more lateness. One host has no late packets, and hid that.
+
+These are single runs of 400 dense brokers and 4,000 ranks, in a network namespace of one shared host:
+
+| | First frames | Shard moves | Holders tried by tunnel |
+| --- | --- | --- | --- |
+| Before, with no loss | 17 s | 9 | 0 |
+| Before, with 3% of packets dropped | None in 170 s. `down` had not ended six minutes later | 936 | 18,094 |
+| With rare probes and the respite, and that loss | 23 s | 10 | 0 |
+| With patient pings too, that loss, and no network at all for 26 s | 24 s after its return | 511 | 2,668 |
+
+- **Rare probes.** A broker that follows 100 shards or more has its kernel check each connection only every N/25 s, and at most every 20. It tells the other
+  end to do the same. Heartbeats keep their own connections and timeouts. So a lost machine is noticed as soon as before, but a silent partition
+  between two brokers that share no shard takes up to 25 s, not 5.
+- **Patient pings.** Their connections are probed as rarely. For every 16 holders in doubt, each gets another second before a tunnel is dug.
+- **The respite** is below.
+
+The changes were not timed apart. The last row's moves are mostly new epochs on the same holders, whose logs' connections had timed out.
+
 ## SIGTERM
 
-It remains unexplained. A broker writes all that it holds before it leaves, and its command waits for as long as the files grow. A thousand machines
-that do so at once on shared disks are the best guess. These were ruled out on one host:
+Machines that all get SIGTERM leave over some seconds, and to the coordinator each is a crash. It moved their shards to those that were left, which
+must write all that they hold before they go. On 120 namespaces, which left within 2 s, it made 197 moves. The slower machines of the large run had longer to
+heap shards on the last 120. That is the likely cause, but their logs are gone.
+
+Now, in a run of over 16 brokers, each loss past the third within 15 s gives all absent brokers another 0.5 s to come back, up to 8 s. The same stop,
+of a dense layout, made 2 moves. The price is that a lost rack fails over up to 8 s later. Counting only suspects that turn out to be alive would spare the
+rack, but would do nothing for a stop. A broker that says it is leaving would come too late, since its supervisor first ends the ranks.
+
+These were ruled out earlier on one host:
 
 | Guess | Seconds until all had left |
 | --- | --- |
