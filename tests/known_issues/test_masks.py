@@ -80,12 +80,16 @@ def test_a_polygon_takes_nothing_from_beyond_a_rounded_edge_with_other_corners(s
         promised(b.get("in", 0)["t"].count() == 1, "it has its neighbour's value")
 
 
-@open_bug("values15/08")
-def test_a_fine_polygon_does_not_bear_its_sources_rounding_alone():
+def test_a_fine_polygon_does_not_bear_its_sources_rounding_alone(east=280.11):
     source = Grid.rectilinear(np.array([279.1, 280.1, 281.1], "f4"), [0, 1])
-    target = KINDS["polygons"]([280.09, 280.1, 280.11], [0.5, 0.51], mask=None)
+    target = KINDS["polygons"]([280.09, 280.1, east], [0.5, 0.51], mask=None)
     found, _ = read(couple(normalize="cell"), source, target, np.ones(2))
     promised(abs(found - 1).max() < np.spacing(np.float32(280)), found)
+
+
+@open_bug("values15/08")
+def test_a_fine_polygon_among_coarse_ones_does_not_bear_that_rounding_alone():
+    test_a_fine_polygon_does_not_bear_its_sources_rounding_alone(east=281)
 
 
 def test_an_archived_mean_has_the_cells_that_dried_during_it(start_run):
