@@ -14,6 +14,8 @@ from gridlink.plan.broker_sums import summed_early
 from gridlink.plan.codec import decode, encode
 from gridlink.plan.early_sums import begun_early
 from gridlink.plan.footprint import diameters, footprint, is_sound, may_need
+from gridlink.plan.integrals.columns import added
+from gridlink.plan.integrals.trailer import Integrator
 from gridlink.plan.packing import Packer, Unpacker, rank_schedule
 from gridlink.plan.pieces import PieceWriter, fold
 from gridlink.plan.registration import register
@@ -148,9 +150,8 @@ class Exchange:
             for name, query in queries.items()
         }
         self.most_sources = max(self.most_sources, sum(len(e.cells) for e in source_cells.values()))
-        fellows = [rank for ranks in self.b.shards.values() for rank in ranks.values()]
         sizes = diameters(coupling, self.a.footprints, self.b.footprints)
-        return planner.build(coupling, targets, source_cells, fellows=fellows, diameters=sizes)
+        return planner.build(coupling, targets, source_cells, fellows=self.b.ranks, diameters=sizes)
 
     def piece(self, rank, fields):
         """`fields` cover the whole grid, flat."""
@@ -220,6 +221,10 @@ class Exchange:
                     makers = {k: Packer(coupling, carried(own)) for k, own in by_rank.items()}
                     needed = {k: self._put(k, put, [maker])[1] for k, maker in makers.items()}
             found[name] = packer.pack(needed)
+            if coupling.input.conserves:
+                parts = (each.columns[name] for each in self.schedules.values() if each.columns)
+                integrator = Integrator(coupling, [*map(added, zip(*parts, strict=True))])
+                found[name] = np.append(found[name], integrator.trailer(pieces))
         return found
 
     def read(self, *puts, path="best"):

@@ -17,6 +17,7 @@ WAYS = {
     "plain": {},
     "filled": {"fill": "nearest"},
     "smooth": {"method": "bilinear"},
+    "conserved": {"method": "bilinear", "conserve": "scale"},
     "sloped": {"method": "conservative2"},
     "strayed": {"strays": "nearest", "normalize": "cell"},
     "counted": {"budget": True, "normalize": "cell"},

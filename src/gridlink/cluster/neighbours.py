@@ -27,7 +27,8 @@ class Neighbours:
             found += [(coupling.producer, [shard]), (coupling.consumer, readers)]
         if shard in consumers.footprints:
             senders = producers.names if anywhere else producers.under(consumers.cover(shard))
-            beside = consumers.under(consumers.cover(shard)) if closes_seam(coupling) else []
+            compares = closes_seam(coupling) or coupling.input.conserves
+            beside = consumers.under(consumers.cover(shard)) if compares else []
             fellows = consumers.names if coupling.input.budget else beside
             found += [(coupling.consumer, [shard, *fellows]), (coupling.producer, senders)]
         return found

@@ -117,6 +117,7 @@ def _input(coupling: Coupling) -> Iterator[str]:
             _conversion(field.sent(output).units, field.conversion) if field.conversion else "",
             field.method * (len(methods) > 1),
             f"{field.between} between puts" * bool(field.between),
+            f"conserve {field.conserve}" * bool(field.conserve),
             f"weighted by {field.weight_by}" * bool(field.weight_by),
             f"fill {field.fill}" * (field.fill is not UNSET),
         ]

@@ -29,7 +29,12 @@ def read_fields(table: Table, output: OutputSpec) -> dict[str, ReadField]:
     if not entries:
         table.fail("fields", "names no field. Leave it out to read them all.")
     origin = table.text("from")
-    return {n: _field(n, entry, origin, output, method, fill) for n, entry in entries.items()}
+    fields = {n: _field(n, entry, origin, output, method, fill) for n, entry in entries.items()}
+    for name, entry in entries.items():
+        if "conserve" in (own := entry if "conserve" in entry else table):
+            rule = own.choice("conserve", ("none", "scale", "add"), "none")
+            fields[name] = replace(fields[name], conserve=UNSET if rule == "none" else rule)
+    return fields
 
 
 def with_between(table: Table, fields: dict[str, ReadField]) -> dict[str, ReadField]:
@@ -71,7 +76,7 @@ def _field(
     own = ("expr", "extensive") if "expr" in table else ("from", "difference", "expr")
     if "expr" in table and "from" in table:
         table.fail("expr", "takes the place of from. Remove one of them.")
-    table.allow(*own, "method", "units", "weight_by", "fill", "between")
+    table.allow(*own, "method", "conserve", "units", "weight_by", "fill", "between")
     derived: FieldSpec | UnsetType = UNSET
     converted: Conversion | UnsetType = UNSET
     if "expr" in table:

@@ -43,7 +43,7 @@ def read_input(
     table.allow(
         *("from", "fields", "every", "lag", "reduce", "method", "normalize", "max_behind", "grid"),
         *("weights", "fill", "strays", "areas", "vectors", "budget", "initial", "delivery"),
-        *("strays_within", "merge", "between"),
+        *("strays_within", "conserve", "merge", "between"),
     )
     producer, output_name = source_of(table, components)
     output = components[producer].outputs[output_name]
@@ -82,6 +82,7 @@ def read_input(
         )
     _refuse_methods_beside_a_map(table)
     _refuse_clashes(table, spec, output)
+    _refuse_unconservable(table, spec, output)
     _refuse_misreadings(table, spec, output)
     _refuse_offsets(table, spec, output)
     _require_normalize(table, spec, output)
@@ -103,7 +104,8 @@ def _require_normalize(table: Table, spec: InputSpec, output: OutputSpec) -> Non
     averaged = [
         name
         for name, field in spec.fields.items()
-        if field.method.startswith("conservative") and not field.sent(output).extensive
+        if field.conserve or field.method.startswith("conservative")
+        if not field.sent(output).extensive
     ]
     if "normalize" in table or not averaged:
         return
@@ -157,10 +159,35 @@ def _refuse_clashes(table: Table, spec: InputSpec, output: OutputSpec) -> None:
     for key, used in {"strays": spec.strays != "drop", "areas": spec.areas != "geometry"}.items():
         if used and spec.weights:
             table.fail(key, "cannot change the weights of a map file. Remove either it or weights.")
-        if used and not conserving:
-            table.fail(key, "needs a field with a conservative method.")
+        if used and not (conserving or spec.conserves):
+            table.fail(key, "needs a field with a conservative method, or with conserve.")
     if spec.budget and not conserving.difference(*vectors):
         table.fail("budget", "needs a field with a conservative method that is not in a vector.")
+
+
+def _refuse_unconservable(table: Table, spec: InputSpec, output: OutputSpec) -> None:
+    components = set().union(*declared_vectors(spec, output))
+    for name, field in spec.fields.items():
+        is_corrected = bool(spec.conserve_of(name))
+        reasons = {
+            "it is a scalar, which has no area": output.grid == SCALARS,
+            "it is part of a vector, whose axes turn from cell to cell": name in components,
+            f"a {spec.reduce} over time has no integral to keep": spec.reduce in ("min", "max"),
+            "it is extensive, so its map must conserve by itself": (
+                is_corrected and field.sent(output).extensive
+            ),
+            "patch drops its negative weights wherever the weight_by varies": (
+                field.method == "patch" and field.weight_by
+            ),
+            'its integrals come from the brokers, which delivery = "direct" passes by': (
+                is_corrected and spec.delivery == "direct"
+            ),
+        }
+        for reason in filter(reasons.get, reasons) if field.conserve else ():
+            table.fail(
+                "conserve" if "conserve" in table else "fields",
+                f'"{name}" cannot be conserved: {reason}. Give this field conserve = "none".',
+            )
 
 
 def _refuse_misreadings(table: Table, spec: InputSpec, output: OutputSpec) -> None:

@@ -118,6 +118,8 @@ def _refuse_unmergeable(table: Table, part: Coupling, so_far: list[Coupling]) ->
         one, other = ours[name], theirs[name]
         if not read.method.startswith("conservative"):
             table.fail("method", f'"{name}" needs a conservative one, whose fraction is of area.')
+        if part.input.conserve_of(name):
+            table.fail("weights", "a part takes no conserve. Its map must conserve by itself.")
         if read.fill is not UNSET:
             table.fail("fields", "fill belongs to the merged input, and applies to the result.")
         if read.weight_by and whole_in(part.output.fields[read.weight_by].units) is None:

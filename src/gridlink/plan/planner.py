@@ -1,6 +1,6 @@
 """Planning, as one task for each coupling and consumer shard: `query`, `answer`, then `build`."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -22,10 +22,11 @@ from gridlink.plan.cell_query import (
     target_shares,
 )
 from gridlink.plan.field_groups import FieldGroup, field_groups
+from gridlink.plan.integrals.columns import areas_once, conserving
 from gridlink.plan.registration import LocalCells, Registration, as_owned
 from gridlink.plan.repeats import closes_seam
 from gridlink.plan.routing import Inbox, Router
-from gridlink.plan.schedule import AssemblyPlan, Part, SendTable, ShardSchedule
+from gridlink.plan.schedule import AssemblyPlan, Columns, Part, SendTable, ShardSchedule
 from gridlink.plan.sources import Sources
 from gridlink.plan.vectors_and_totals import refuse_doubts
 from gridlink.plan.weighting import Weighting, budget_areas, weighting
@@ -42,6 +43,7 @@ class _Demand(NamedTuple):
     field_group: FieldGroup
     router: Router
     cells: dict[int, Ints]
+    columns: dict[str, Columns] | None = None
 
 
 def build(
@@ -50,7 +52,7 @@ def build(
     source_cells: Mapping[str, SourceCells],
     cores: float = np.inf,
     excused: list[ConfigError] | None = None,
-    fellows: Iterable[Registration] = (),
+    fellows: Mapping[int, Registration] = {},
     diameters: tuple[float, float] = (1, 1),
 ) -> ShardSchedule:
     """For a total, `fellows` must include the consumer's ranks whose cells touch these ranks'.
@@ -72,6 +74,10 @@ def build(
     )
     inboxes = {rank: [each[rank] for each in by_field_group] for rank in shares}
     routers = [demand.router for demand in demands]
+    columns = [demand.columns for demand in demands if demand.columns]
+    for mine in inboxes.values() if columns else ():
+        if any(len(inbox.pieces) for inbox in mine):  # An integral is of every piece.
+            mine[0] = mine[0]._replace(pieces=np.flatnonzero(sources.sizes))
 
     tables = _tables(routers, inboxes, sources, direct=False)
     parts = {}
@@ -89,6 +95,7 @@ def build(
         parts,
         uncovered=int((bare & target.mask).sum()),
         border=sum(borders),
+        columns={shard: [each[shard] for each in columns] for shard in sources.shards if columns},
     )
 
 
@@ -99,15 +106,20 @@ def _demands(
     shares: dict[int, LocalCells],
     cells: dict[int, Ints],
     excused: list[ConfigError] | None,
-    fellows: Iterable[Registration],
+    fellows: Mapping[int, Registration],
     diameters: tuple[float, float],
 ) -> list[_Demand]:
     known: dict[tuple[Method, bool, bool, bool], Weighting] = {}
     demands, ring, share = [], target, shares[min(shares)]
     if closes_seam(coupling):
-        others = (each.grids[coupling.input.grid] for each in fellows)
+        others = (each.grids[coupling.input.grid] for each in fellows.values())
         around = target if target.rectilinear else as_owned([*others, *shares.values()])
         ring = closed(target, around)
+
+    def weigh(coupling: Coupling, field_group: FieldGroup) -> Weighting:
+        goal = ring if field_group.extensive else target
+        return weighting(coupling, field_group, sources.cells, goal, share, diameters, excused)
+
     for field_group in field_groups(coupling):
         if field_group.budget:
             totals = _totals(coupling, field_group, sources, BUDGET_RANK in shares)
@@ -120,16 +132,16 @@ def _demands(
         kind = field_group.method, field_group.extensive, field_group.filled, by_map_and_cover
         try:
             if kind not in known:
-                goal = ring if field_group.extensive else target
-                known[kind] = weighting(
-                    coupling, field_group, sources.cells, goal, share, diameters, excused
-                )
-            refuse_doubts(coupling, field_group.fields, known[kind].rows, sources.cells, target)
+                known[kind] = weigh(coupling, field_group)
+            weights, columns = known[kind], None
+            refuse_doubts(coupling, field_group.fields, weights.rows, sources.cells, target)
+            if field_group.conserved:
+                areas = areas_once(coupling, target, shares, cells, fellows)
+                weights, columns = conserving(coupling, field_group, weights, weigh, sources, areas)
         except ConfigError as error:
             raise ConfigError(f"input {coupling.key}: {error}") from None
-        demands.append(
-            _Demand(field_group, Router(field_group, sources, target, known[kind]), cells)
-        )
+        router = Router(field_group, sources, target, weights)
+        demands.append(_Demand(field_group, router, cells, columns))
     return demands
 
 
@@ -153,7 +165,7 @@ def _traffic(demands: list[_Demand], sources: Sources) -> path_choice.Traffic:
     pieces = len(sources.ranks)
     talks = np.zeros((len(demands[0].cells), pieces), bool)
     used, size = np.zeros(len(sources), bool), 0
-    for field_group, router, cells in demands:
+    for field_group, router, cells, _ in demands:
         for row, mine in zip(talks, cells.values(), strict=True):
             numbers = router.cells_used(mine)
             row[sources.piece[numbers]] = used[numbers] = True
@@ -168,7 +180,7 @@ def _traffic(demands: list[_Demand], sources: Sources) -> path_choice.Traffic:
 
 def _inboxes(demand: _Demand, sources: Sources, direct: bool) -> tuple[dict[int, Inbox], int]:
     """Each rank's inbox, and the border cells of all. A bundle's choices hold for all its ranks."""
-    _, router, cells = demand
+    _, router, cells, _ = demand
     senders = sources.senders(direct)
     inboxes: dict[int, Inbox] = {}
     border = 0

@@ -17,7 +17,7 @@ from gridlink.broker.planning.registry import Ranks, Registry, as_failure
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.plan import codec, offload, planner, repeats, tiles
-from gridlink.plan.registration import Registration, seam_suffix
+from gridlink.plan.registration import seam_suffix
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.schedule import Change, ShardSchedule
 from gridlink.plan.splicing import splice
@@ -78,7 +78,7 @@ class PlanJob:
         if self._earlier or self._excuses_grids:
             self._excused = []
         self._tiles: list[tiles.Tile] = []
-        self._fellows: list[Registration] = []
+        self._fellows: Ranks = {}
         self._planned: list[ShardSchedule] = []
         self._schedule: Body | None = None
         self._sent: ShardEndpoint | None = None
@@ -127,8 +127,10 @@ class PlanJob:
         """An input with a budget or a total is one tile, whose repeats and seam must be known."""
 
         def mark(answers: dict[str, Buffer]) -> list[tiles.Tile]:
-            self._fellows = [r for a in answers.values() for r in unpack_registrations(a).values()]
-            return [repeats.with_repeats(self._coupling.input.grid, targets, self._fellows)]
+            for answer in answers.values():
+                self._fellows |= unpack_registrations(answer)
+            grid = self._coupling.input.grid
+            return [repeats.with_repeats(grid, targets, self._fellows.values())]
 
         def answered(answers: dict[str, Buffer]) -> None:
             self._work(partial(mark, answers), self._begin)

@@ -169,8 +169,9 @@ def planned(
     """What an earlier release did not refuse is only added to `excused`."""
     producers = {"all": footprint(stored_run.view.specs[coupling.producer], sources)}
     index, shards = CellIndex(coupling.output.grid, sources), list(shards)
-    fellows = [rank for ranks in shards for rank in ranks.values()]
-    largest = max((rank.grids[coupling.input.grid].cells.diameter() for rank in fellows), default=0)
+    fellows = {rank: each for ranks in shards for rank, each in ranks.items()}
+    shares = (each.grids[coupling.input.grid] for each in fellows.values())
+    largest = max((share.cells.diameter() for share in shares), default=0)
     sizes = producers["all"].diameter(coupling.output.grid), largest
     excused = [] if excused is None else excused
     for targets in shards:

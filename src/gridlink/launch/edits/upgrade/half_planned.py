@@ -155,9 +155,7 @@ def _plan_like(
     coupling = coupling if old and old.direct else tiles.bundled(coupling)
     fellows = last_ranks(stored_run, coupling.consumer) if closes_seam(coupling) else {}
     sizes = stored_run.view.diameters(coupling)
-    return planner.build(
-        coupling, targets, cells, excused=[], fellows=fellows.values(), diameters=sizes
-    )
+    return planner.build(coupling, targets, cells, excused=[], fellows=fellows, diameters=sizes)
 
 
 def _lacks_producers(stored_run: StoredRun, coupling: Coupling, news: list[ShardSchedule]) -> bool:
