@@ -62,7 +62,8 @@ outputs then passed for finished.
 | Wait for the processes' exits | No. A producer would fail beside a reader that is slow to exit |
 | **The coordinator keeps the request until the restart time is past the rank's last read, or all ranks have closed** | Built. Meanwhile producers have the room of a close, which is over an interval |
 
-A crash after every rank has closed still fails the job, with `StepReleased`.
+Once every rank has closed, only the later steps are dropped. The reads since its checkpoint stay, so a crash after the close restarts like
+any other.
 
 **A close after a failed call detached too.** C and Fortran have no exception on its way. A model whose get gave `PeerLost` closed, exited
 with that status, and had no reads in the next job. A link on which a call has failed now detaches nothing by its close.

@@ -27,6 +27,21 @@ power cut or, if the holders have lived on, an ordinary change of coordinator. S
 
 A run that 0.5.0 left has no such files until it has had one job.
 
+## Copies that may be old
+
+A job on four machines took a checkpoint at t=10, and the next, on the three seeds alone, one at t=20. The seeds then lost their disks.
+`recover` went back to t=10 in silence. Nothing later exists anywhere, so the fault is only the silence. The fourth disk has the same
+bytes whether or not the second job ran.
+
+| Rule | Verdict |
+| --- | --- |
+| Never go on with the voters alone | No. It turns the loss of one machine of four into a stop |
+| Refuse unless each producer has a shard whose holders are all here, and so cannot have moved | Safe, but it refused all six tests of five machines, whose far holders are seeds. So it would refuse `failures/07` itself |
+| **Likewise, unless the broker with the newest copy was at work when it lost its coordinator** | Built. The refusal names the checkpoints, and `--go-back` accepts them |
+
+A broker cannot tell lost voters from a partition. So if the voters' side goes on alone behind one, and then loses every disk, `recover`
+still goes back without asking.
+
 ## What stays open
 
 Without `--share`, a rank may join three empty seeds before any old holder has come. All that is running then is the same,
@@ -38,3 +53,8 @@ byte for byte, as at a first start, which must succeed. So no rule can refuse on
 | Note beside the token that it was used | The note is lost with the seed, and one token may serve many runs |
 | Require `--new` at a first start | It breaks every documented command, and a job script that is run again repeats it |
 | Look for the other machines | Their addresses were on the lost disks |
+| Note the run outside its folder, as in the user's home | Emptying the folders is also how a user starts afresh |
+| Fail the new run when the old disk comes | One leftover disk would end a sound run, however far it had come |
+
+The mistake destroys nothing. The old disk is refused and left as it is, and its broker exits with 1. Once the seeds are emptied again,
+`recover` brings the old run back: `test_a_run_is_rebuilt_though_its_new_seeds_had_begun_another`.

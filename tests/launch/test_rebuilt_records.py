@@ -12,6 +12,7 @@ from gridlink.wire.folder import RunFolder
 from gridlink.wire.messages import KeptRecords
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
+from tests.launch.test_identity_apart import Job, start, stopped
 from tests.launch.test_lost_quorum import Seeded
 from tests.runs.stories import GRID, NORTH, SOUTH, pair, put, read
 from tests.runs.test_identity import contents
@@ -44,8 +45,8 @@ def begun(start_run, settings=""):
     return seeded, links, air
 
 
-def recover(seeded, machine=4):
-    done = cli("recover", "--dir", seeded.folder(machine))
+def recover(seeded, machine=4, options=("--go-back",)):
+    done = cli("recover", "--dir", seeded.folder(machine), *options)
     assert done.returncode == 0, done.stderr
 
 
@@ -62,10 +63,23 @@ def test_ranks_that_have_lived_on_go_on_with_their_puts(start_run):
     seeded, links, air = begun(start_run)
     seeded.kill(0, 1, 2, emptied=True)
     seeded.start(0, 1, 2)
-    recover(seeded)
+    recover(seeded, options=())
     advance(links, 30, checkpoint=40)
     read(air, 10, 20, 30)
     assert [link.restart_time for link in ocean(seeded)] == [40, 40]
+
+
+def test_disks_whose_brokers_outlived_the_seeds_need_no_option(start_run):
+    seeded, links, air = begun(start_run)
+    wait_until(lambda: all(kept(seeded, i).components["ocean"].checkpoint for i in (3, 4)))
+    seeded.kill(0, 1, 2, emptied=True)
+    wait_until(lambda: all(kept(seeded, i).outlived for i in (3, 4)))
+    seeded.kill(3, 4)
+    for link in (*links, air):
+        link.abort()
+    seeded.start(*range(5))
+    recover(seeded, options=())
+    assert [link.restart_time for link in ocean(seeded)] == [20, 20]
 
 
 def test_a_stopped_run_loses_nothing_however_often_its_seeds_are_lost(start_run):
@@ -143,9 +157,54 @@ def test_nothing_is_rebuilt_without_every_holder_or_without_a_copy_of_every_shar
     seeded.start(3)
     wait_until(lambda: "the saved steps of the ranks on m3" in refusal())
     assert contents(seeded.folder(4) / "data/m4") == before
-    recovery = seeded.run.start(gridlink_command("recover", "--dir", folder.path))
+    recovery = seeded.run.start(gridlink_command("recover", "--dir", folder.path, "--go-back"))
     seeded.kill(3, emptied=True)
     aside.rename(seeded.folder(3))
     seeded.start(3)
     results([recovery])
     read(seeded.join("air"), 10, 20)
+
+
+def test_disks_that_may_have_missed_a_job_are_gone_back_to_only_on_request(start_run):
+    etcd_or_skip()
+    run = start_run(pair(ocean={"checkpoint_every": 10}, max_behind=8), up=False)
+    for machines, t in (4, 0), (3, 10):
+        job = Job(run, machines)
+        with job.join("ocean", machines - 1) as link:
+            put(link, t), link.checkpoint(t + 10)
+        job.stop()
+    job, folder = with_new_seeds(run), run.path / "disk3"
+    before = contents(folder / "data/m3")
+    refused = cli("recover", "--dir", folder)
+    assert refused.returncode and "restart ocean at t=10" in refused.stderr, refused
+    assert contents(folder / "data/m3") == before
+    assert cli("recover", "--dir", folder, "--go-back").returncode == 0
+    with job.join("ocean") as link, job.join("air") as air:
+        assert link.restart_time == 10
+        read(air, 0)
+
+
+def test_a_run_is_rebuilt_though_its_new_seeds_had_begun_another(start_run):
+    etcd_or_skip()
+    run = stopped(start_run)
+    job = with_new_seeds(run, alone=True)
+    with job.join("ocean") as link:
+        assert link.run_id != run.id
+    late = start(run, job.seeds, 3)
+    assert late.wait() == 1 and "belongs to another run" in late.output
+    job.stop()
+    job = with_new_seeds(run)
+    assert cli("recover", "--dir", run.path / "disk3", "--go-back").returncode == 0
+    with job.join("air") as air:
+        assert air.run_id == run.id
+        read(air, 0)
+
+
+def with_new_seeds(run, alone=False):
+    for seed in range(3):
+        shutil.rmtree(run.path / f"disk{seed}")
+    job, folder = Job(run, machines=3), RunFolder(run.path / "disk3")
+    if not alone:
+        survivor = start(run, job.seeds, 3)
+        wait_until(lambda: (card := folder.card("m3")) and card.pid == survivor.pid)
+    return job

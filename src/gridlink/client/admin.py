@@ -147,9 +147,9 @@ def drain(folder: RunFolder, broker: str, timeout: float = 600, lost: bool = Fal
     _ask(folder, m.Drain(1, broker, 1 + secrets.randbits(62), lost), timeout, check=check)
 
 
-def recover(folder: RunFolder, timeout: float) -> None:
+def recover(folder: RunFolder, timeout: float, go_back: bool = False) -> None:
     """Returns when the records have been rebuilt."""
-    _ask(folder, m.Recover(1), timeout)
+    _ask(folder, m.Recover(1, go_back), timeout)
 
 
 def finish(

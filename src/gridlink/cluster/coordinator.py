@@ -345,7 +345,7 @@ class Coordinator:
             reply = m.Okay(request.ticket) if is_rebuilt else refusal(request, why_not)
             self._publish("run", self.view.run)  # A coordinator may outlast its quorum.
             self._records.after(partial(peer.send, reply))
-        elif isinstance(records := self._roll_call.rebuilt(), Failure):
+        elif isinstance(records := self._roll_call.rebuilt(request.go_back), Failure):
             peer.send(m.Failed(request.ticket, records))
         else:
             log.warning("the records are rebuilt from the brokers' copies")

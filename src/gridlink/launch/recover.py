@@ -26,7 +26,7 @@ _HOW = (
 )
 
 
-def recover(folder: RunFolder) -> None:
+def recover(folder: RunFolder, go_back: bool = False) -> None:
     """Returns when a coordinator answers."""
     disks = [folder.data_dir(name) for name in locks.running(folder)]
     if not disks:
@@ -41,7 +41,7 @@ def recover(folder: RunFolder) -> None:
                 return _await_coordinator(folder)
             if _run_of(disk) and "quorum" not in refusal:
                 raise ConfigError(f"Nothing was changed: {refusal}.")
-    _rebuild(folder)
+    _rebuild(folder, go_back)
 
 
 def _run_of(disk: Path) -> str:
@@ -96,12 +96,12 @@ def _await_coordinator(folder: RunFolder) -> None:
                 raise
 
 
-def _rebuild(folder: RunFolder) -> None:
+def _rebuild(folder: RunFolder, go_back: bool) -> None:
     """Machines that are still starting are given `timeouts.lost`."""
     give_up, patience = time.monotonic() + folder.manifest().run.lost, _START
     while True:
         try:
-            return admin.recover(folder, patience)
+            return admin.recover(folder, patience, go_back)
         except Timeout:
             raise Timeout(f"No coordinator has answered. {_HOW}") from None
         except (ConfigError, PeerStalled) as error:

@@ -39,6 +39,7 @@ class RecordsFile:
             packed = (disk.path / FILE).read_bytes()
             self._kept = msgspec.msgpack.decode(zlib.decompress(packed), type=m.KeptRecords)
         self._written, self._busy, self._failed = self._kept, False, False
+        self._is_following = False
         self._turn = threading.Lock()
         self._timer = Timer(env, self._rested)
 
@@ -47,9 +48,17 @@ class RecordsFile:
             ranks = [each for each in self._ranks(states) if each[0] in view.spec.components]
             parts = dict(view.components), dict(view.placements), view.encoded("footprint/")
             self._kept = m.KeptRecords(revision, view.run, *parts, ranks, dict(view.ended))
+            self._is_following = True
+            self._begin()
+
+    def lose_coordinator(self) -> None:
+        if self._is_following:
+            self._kept, self._is_following = replace(self._kept, outlived=True), False
             self._begin()
 
     def read(self, states: States) -> m.KeptRecords:
+        """For a coordinator with no records, which cannot be the one that it has followed."""
+        self.lose_coordinator()
         return replace(self._kept, ranks=self._ranks(states))
 
     def flush(self) -> None:

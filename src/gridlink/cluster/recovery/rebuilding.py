@@ -30,8 +30,9 @@ class Rebuilding:
     def add(self, kept: m.KeptRecords, disks: Iterable[DiskState]) -> None:
         """A broker has the run and its components as of one moment, but only some of the shards."""
         known = self._all
-        if kept.revision > known.revision:
-            known.revision, known.run, known.components = kept.revision, kept.run, kept.components
+        if (kept.revision, kept.outlived) > (known.revision, known.outlived):
+            known.revision, known.outlived = kept.revision, kept.outlived
+            known.run, known.components = kept.run, kept.components
         for shard, new in kept.placements.items():
             known.placements[shard] = max(new, known.placements.get(shard, new), key=_age)
         heard = (disk.witnessed for disk in disks if disk.witnessed)
@@ -58,6 +59,23 @@ class Rebuilding:
         alive = {each.card.holder for each in enlisted}
         held |= {p.shard for p in known.placements.values() if alive.intersection(p.whole)}
         return sorted(saved - held | used - known.placements.keys(), key=natural_order)
+
+    def unwitnessed(self, survivors: Collection[str]) -> dict[str, int]:
+        """The producers that may have gone on after these brokers had stopped, with their checkpoints.
+
+        A shard moves only from one of its holders. So a producer cannot have, if all the holders
+        of one of its shards are here. Otherwise their disks are the same whether it did or not.
+        """
+        if (known := self._all).outlived:
+            return {}
+        pinned = {
+            p.shard
+            for p in known.placements.values()
+            if all(holder.name in survivors for holder in (*p.keepers, *p.holders))
+        }
+        held = {name for (name, _), (_, shard) in self._lives.items() if shard in pinned}
+        records = {name: known.components[name] for name in self._spec.components.keys() - held}
+        return {n: r.checkpoint for n, r in records.items() if self._spec.components[n].outputs}
 
     def records(self, cards: Collection[BrokerInfo]) -> dict[str, Any]:
         """By key. `cards` are of the brokers that have come."""

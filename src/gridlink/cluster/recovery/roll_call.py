@@ -24,6 +24,16 @@ _REMEDY = (
 )
 
 
+def _may_go_back(checkpoints: dict[str, int]) -> str:
+    names = sorted(checkpoints)
+    times = ", ".join(f"{name} at t={checkpoints[name]}" for name in names)
+    return (
+        f"{' and '.join(names)} may have gone on with the lost machines alone, and the disks that "
+        f"are left cannot tell. They would restart {times}. If the run got no further, or to give "
+        "up its later steps, add --go-back."
+    )
+
+
 class RollCall:
     def __init__(
         self, view: ClusterMetadata, brokers: Membership, apart: bool, half_rebuilt: bool
@@ -85,7 +95,7 @@ class RollCall:
                 refusal = f"its disk belongs to another run: {self.why_refuse()}"
                 self.waiting.popitem()[0].send(m.Shutdown(refusal=refusal))
 
-    def rebuilt(self) -> dict[str, Any] | Failure:
+    def rebuilt(self, go_back: bool) -> dict[str, Any] | Failure:
         """The earlier run's records, or why they cannot be had. `PeerStalled` may yet pass."""
         self._stirred_at = self._brokers.ticks
         heard = [each for peer, each in self.waiting.items() if peer not in self._asked]
@@ -106,6 +116,8 @@ class RollCall:
         if lost := rebuilding.lost(heard):
             text = f"no broker that has come has the saved steps of the ranks on {lost[0]}."
             return Failure("PeerStalled", f"{text} Put back the folder of one of their holders.")
+        if not go_back and (unsure := rebuilding.unwitnessed({each.card.name for each in heard})):
+            return Failure("ConfigError", _may_go_back(unsure))
         return rebuilding.records(cards.values())
 
     def why_refuse(self) -> str:

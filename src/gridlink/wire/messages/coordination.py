@@ -119,6 +119,8 @@ class KeptRecords(Message):
     """The component, rank, last life and shard of each rank that it has held."""
     ended: dict[str, EndedLives] = {}
     """By key."""
+    outlived: bool = False
+    """The broker was still at work when it lost that coordinator."""
 
 
 class Follow(Message):

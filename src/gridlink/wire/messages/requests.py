@@ -102,6 +102,9 @@ class Drain(Request):
 class Recover(Request):
     """Empty records are to be rebuilt from the brokers' copies."""
 
+    go_back: bool = False
+    """Even if the run may have gone on since those were made."""
+
 
 class Rewind(Request):
     """It does nothing unless the run is still in this history."""
