@@ -63,7 +63,7 @@ outputs then passed for finished.
 | **The coordinator keeps the request until the restart time is past the rank's last read, or all ranks have closed** | Built. Meanwhile producers have the room of a close, which is over an interval |
 
 Once every rank has closed, only the later steps are dropped. The reads since its checkpoint stay, so a crash after the close restarts like
-any other.
+any other. At first the supervisor still took such a reader for one that an operator had detached, if it had no outputs, and gave 0 without it.
 
 **A close after a failed call detached too.** C and Fortran have no exception on its way. A model whose get gave `PeerLost` closed, exited
 with that status, and had no reads in the next job. A link on which a call has failed now detaches nothing by its close.

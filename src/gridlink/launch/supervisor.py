@@ -501,7 +501,7 @@ class _Supervisor:
                 record = admin.browse(self._launcher.folder, CAUSE_PATIENCE).components[name]
                 if record.detached_ranks.issuperset(self._launcher.ranks([crash.task])[name]):
                     return "StepReleased" in crash.words and not self._tries.counts[crash.task]
-                return record.detached
+                return record.detached and not record.detaching
         return False
 
     def _restart(self, tasks: list[Task]) -> None:

@@ -61,7 +61,7 @@ class Rebuilding:
         return sorted(saved - held | used - known.placements.keys(), key=natural_order)
 
     def unwitnessed(self, survivors: Collection[str]) -> dict[str, int]:
-        """The producers that may have gone on after these brokers had stopped, with their checkpoints.
+        """The checkpoints of producers that may have gone on after these brokers had stopped.
 
         A shard moves only from one of its holders. So a producer cannot have, if all the holders
         of one of its shards are here. Otherwise their disks are the same whether it did or not.
