@@ -1,7 +1,8 @@
-"""What conversions and merges add to an exchange. One run takes all four kinds in turns.
+"""What conversions, merges and `between` add to an exchange. One run takes all kinds in turns.
 
 plain: as `benchmarks.exchange`. converted: every field in other units, half of them with an offset.
 parts: the same output as three inputs. merged: as the three parts of one.
+between: put at every twelfth step, and read with "linear" at each.
 With --invalid, the parts' shares of a cell change at every step, as those of ice and water do.
 """
 
@@ -22,6 +23,7 @@ from gridlink.launch import local
 from gridlink.wire.folder import RunFolder
 
 INPUTS = {"plain": ["plain"], "converted": ["converted"], "parts": [*"abc"], "merged": ["merged"]}
+INPUTS["between"], SELDOM = ["between"], 12
 UNITS = [("K", "degC", 1, -273.15), ("Pa", "hPa", 0.01, 0)]
 
 
@@ -32,11 +34,12 @@ def run_file(workload: Workload) -> str:
         other = SIDES[1 - side]
         lines += [f"[components.{name}]", f"ranks = {workload.ranks[side]}"]
         for kind, inputs in INPUTS.items():
-            lines += [f"outputs.for_{kind}.every = 1"]
+            lines += [f"outputs.for_{kind}.every = {SELDOM if kind == 'between' else 1}"]
             lines += [f'outputs.for_{kind}.fields.{f} = "{each[0]}"' for f, each in units.items()]
             keys = [f"merged.merge.{part}" for part in "abc"] if kind == "merged" else inputs
             lines += [f'inputs.{key}.from = "{other}.for_{kind}"' for key in keys]
         lines += [f'inputs.converted.fields.{f}.units = "{each[1]}"' for f, each in units.items()]
+        lines += [f"inputs.between.{k}" for k in ('between="linear"', "every=1", f"lag={SELDOM}")]
     return "\n".join(lines)
 
 
@@ -55,6 +58,7 @@ def measure(workload: Workload, folder: RunFolder) -> None:
         cells = splits[side](rank)
         fields = {name: np.zeros(cells.shape) for name in workload.scales(side)}
         with join(SIDES[side], rank, domains[side].grid, cells, run=folder.path) as link:
+            link.put("for_between", 0, {name: each - SELDOM for name, each in fields.items()})
             for t in range(steps):
                 for values in fields.values():
                     values.fill(t)
@@ -66,12 +70,14 @@ def measure(workload: Workload, folder: RunFolder) -> None:
                     kind = [*INPUTS][k]
                     barrier.wait()
                     began, used = time.monotonic(), time.process_time()
-                    link.put(f"for_{kind}", t, put)
-                    frames = [link.get(name, t) for name in INPUTS[kind]]
+                    at = t + SELDOM * (kind == "between")
+                    if kind != "between" or not t % SELDOM:
+                        link.put(f"for_{kind}", at, put)
+                    frames = [link.get(name, at) for name in INPUTS[kind]]
                     spans[k, t, place] = began, time.monotonic(), time.process_time() - used
                     barrier.wait()
                     *_, factor, offset = UNITS[t % 2] if kind == "converted" else (1, 0)
-                    assert np.ma.allclose(frames[0][f"f{t % 2}"], t * factor + offset)
+                    assert np.ma.allclose(frames[0][f"f{t % 2}"], (2 * t - at) * factor + offset)
                     del frames
 
     run = runfile.parse(run_file(workload), "the benchmark's run file")
@@ -89,7 +95,9 @@ def measure(workload: Workload, folder: RunFolder) -> None:
             f"{label}, p50:",
             *(f"{kind} {each:.1f} ms," for kind, each in ms.items()),
             f"converted / plain {ms['converted'] / ms['plain']:.3f},",
-            f"merged / parts {ms['merged'] / ms['parts']:.3f}",
+            f"merged / parts {ms['merged'] / ms['parts']:.3f},",
+            f"between / plain {seconds[-1].mean() / seconds[0].mean():.3f} in the mean, and",
+            f"{1e3 * seconds[-1].max() / ms['plain']:.3f} at worst",
         )
 
 
