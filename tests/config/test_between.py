@@ -70,7 +70,7 @@ def test_guests_and_the_archiver_read_only_real_puts():
 
 @pytest.mark.parametrize("rule", ["linear", "next"])
 def test_a_get_that_its_own_later_put_must_precede_is_refused_with_remedies_that_work(rule):
-    with pytest.raises(ConfigError, match='(?s)cycle of waits.*"hold", or a lag of 6h'):
+    with pytest.raises(ConfigError, match=r'(?s)cycle of waits.*"hold", or a lag of 6h'):
         run_with(f'{HOURLY}, between = "{rule}"', back="1h")
     run_with(f'{HOURLY}, between = "{rule}", lag = "6h"', back="1h")
     run_with(f'{HOURLY}, between = "hold"', back="1h")

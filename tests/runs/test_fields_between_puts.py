@@ -37,3 +37,17 @@ def test_scalars_levels_and_bearings_are_interpolated_once_the_later_put_is_ther
         assert (frame.window, frame["heat"].dtype) == ((0, 4), "float32")
         np.testing.assert_allclose(frame["heat"].filled(), np.full((2, *FINE.shape), 2))
         np.testing.assert_allclose(frame.to_xarray()["wind"], 10)
+
+
+@pytest.mark.parametrize("rule", ["scale", "add"])
+def test_a_conserved_field_has_the_integral_between_those_of_its_puts(start_run, rule):
+    read = f'"air.state", fields = ["heat"], method = "nearest", conserve = "{rule}"'
+    run = start_run(RUN.replace('"air.state"', read))
+    puts = np.random.default_rng(0).uniform(1, 9, (2, 2, *COARSE.shape)).astype("float32")
+    before, after = (puts * COARSE.area).sum((2, 3))
+    with run.join("air", grid=COARSE) as air, run.join("sea", grid=FINE) as sea:
+        for t, heat in zip((0, 4), puts, strict=True):
+            air.put("state", t, {"heat": heat, "wind": np.zeros(COARSE.shape)})
+        for t in range(5):
+            got = (sea.get("state", t)["heat"].filled() * FINE.area).sum((1, 2))
+            np.testing.assert_allclose(got, before + (after - before) * t / 4, rtol=1e-6)
