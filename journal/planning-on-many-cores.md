@@ -44,3 +44,12 @@ Tiles planned side by side would share out most of that, and bound the memory to
 shard has one query in flight for each input.
 
 One cubed sphere had half of its cells counted as rim, for a reason that was not looked into. Its search for overlaps took 6 s, before and after.
+
+At a load of 24, one profiled run took 12.5 s. About 5 s of that should go without tiles, though none of this was tried:
+
+| Part | Seconds | What might remove it |
+| --- | --- | --- |
+| The footprint | 2.3 | Paint each rank's cells on a thread, with no merge |
+| Compressing the send table | 2.3 | Store weights that do not shrink as they are |
+| `Sources.number` | 0.8 | Search in batches |
+| Building `BoxTree` | 0.8 | Make its codes and leaves in batches |
