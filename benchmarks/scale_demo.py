@@ -52,6 +52,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--one-job", action="store_true", help="with no idle phase, and no second job")
     add("--spare", action="store_true", help="the last host is a spare")
     add("--lose", type=int, metavar="K", help="you will destroy machine K, after it says so")
+    add("--lost-dir", type=Path, help="its --dir, if the last host can still read that")
     add("--until-recovered", action="store_true", help="end the run then, with steps left")
     add("--keep", action="store_true", help="the brokers' data and the archive")
 

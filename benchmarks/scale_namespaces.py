@@ -33,6 +33,9 @@ def measure(root: Path, count: int, words: list[str], gbit: float) -> int:
     (root / "hosts").write_text("\n".join(map(address, machines)))
     if not (root / "token").exists():
         write_whole(root / "token", secrets.token_hex(32).encode())
+    victim = int(words[words.index("--lose") + 1]) if "--lose" in words else None
+    if victim is not None:
+        words = [*words, f"--lost-dir={root}/m{victim}"]
     processes = []
     for machine in machines:
         command = [
@@ -47,12 +50,10 @@ def measure(root: Path, count: int, words: list[str], gbit: float) -> int:
         output = None if machine == count - 1 else subprocess.PIPE
         processes.append(subprocess.Popen(entered, stdout=output))
     try:
-        if "--lose" in words:
-            victim = int(words[words.index("--lose") + 1])
-            if (said := processes[victim].stdout) and said.readline():
-                time.sleep(_BEFORE_THE_LOSS)
-                network.cut([(victim, k) for k in machines] + [(k, victim) for k in machines])
-                _kill(processes[victim])
+        if victim is not None and (said := processes[victim].stdout) and said.readline():
+            time.sleep(_BEFORE_THE_LOSS)
+            network.cut([(victim, k) for k in machines] + [(k, victim) for k in machines])
+            _kill(processes[victim])
         return processes[-1].wait()
     finally:
         for process in processes:

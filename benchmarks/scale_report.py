@@ -31,7 +31,8 @@ def report(options: argparse.Namespace, notes: Notes) -> Figures:
     """Lists of two are a median and a p99, or a median and the most, as their names say."""
     scenario, gathered = Scenario.load(options.dir), options.dir / "gathered"
     phases = Phases.load(options.dir) if (options.dir / "phases.json").exists() else None
-    _unpack(notes, gathered, options.lose)
+    remains = options.lost_dir and options.lost_dir / options.dir.name
+    _unpack(notes, gathered, options.lose, remains)
     scenario.save(gathered)
     records = {name: Ledger(gathered).gather(scenario, name) for name in MODELS}
     models = np.concatenate(list(records.values()))
@@ -70,8 +71,11 @@ def report(options: argparse.Namespace, notes: Notes) -> Figures:
     return found
 
 
-def _unpack(notes: Notes, gathered: Path, lost: int | None) -> None:
-    """All records go into one ledger, on the common clock. A spare's follow the lost machine's."""
+def _unpack(notes: Notes, gathered: Path, lost: int | None, remains: Path | None) -> None:
+    """All records go into one ledger, on the common clock. A spare's follow the lost machine's.
+
+    What that machine read after it last gave its records is only in the `remains` of its folder.
+    """
     shutil.rmtree(gathered, ignore_errors=True)
     (results := Ledger(gathered).path).mkdir(parents=True)
     for machine in sorted(notes["behind"], key=lambda machine: machine != lost):
@@ -81,6 +85,8 @@ def _unpack(notes: Notes, gathered: Path, lost: int | None) -> None:
                     file = gathered / f"m{machine}" / Path(member.name).name
                     file.parent.mkdir(exist_ok=True)
                     file.write_bytes(content.read())
+        if machine == lost and remains:
+            shutil.copytree(Ledger(remains).path, gathered / f"m{machine}", dirs_exist_ok=True)
         for file in (gathered / f"m{machine}").glob("*.npy"):
             records, whole = np.load(file), results / file.name
             for name in _CLOCK_TIMES:
