@@ -4,6 +4,11 @@ import numpy as np
 import pytest
 
 from gridlink import ConfigError
+from gridlink.broker.planning.weights_report import KeptReads
+from gridlink.client import admin
+from gridlink.plan import codec
+from gridlink.wire import messages as m
+from tests.harness import PATIENCE, wait_until
 from tests.runs.stories import INDEX, NORTH, SOUTH, globe, pair, put
 from tests.runs.test_gain_needs_other_producer_ranks import await_release
 from tests.runs.test_redecompose import resume
@@ -46,6 +51,17 @@ def test_a_method_reaches_a_producer_rank_that_was_ahead(story, timing, air):
     np.testing.assert_array_equal(got, old[:before] + new[before:])
 
 
+def first_kept(run):
+    """Of the ocean's reads. A mean has no piece whose release could be awaited."""
+    view = admin.browse(run.folder, PATIENCE)
+    (key,), kept = view.couplings, {}
+    for shard in list(view.placements):
+        request = m.Inspect("kept", key, shard=shard, ticket=1)
+        body = admin._ask_shard(run.folder, view.placements, request, PATIENCE)
+        kept |= codec.decode(body.data, KeptReads)
+    return kept[0][0]
+
+
 def over_land(story, timing, air, shares):
     """The last rank has no sources, and has made no read."""
 
@@ -63,7 +79,7 @@ def over_land(story, timing, air, shares):
         for link in readers[:-1] if readers[0].due("ocean", t) else ():
             link.get("ocean", t)
     assert not readers[-1].has_sources("ocean")
-    await_release(run, "ocean 0 out 10"), run.down()
+    wait_until(lambda: first_kept(run) > 30), run.down()
     return run, text, links
 
 

@@ -276,6 +276,8 @@ class Registry:
             blob = self._state.piece_named(inspect.name)
         if inspect.what == "put":
             peer.send(m.Okay(inspect.ticket), latest_puts.set_aside(self._state, inspect.name))
+        elif inspect.what == "kept" and coupling:
+            done(Body.of(codec.encode(kept_reads(self._epoch, coupling))))
         elif inspect.what == "registrations" and self.whole(inspect.name):
             self.compute(inspect.name, _packed, done, failed)
         elif blob:
