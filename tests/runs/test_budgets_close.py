@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
+import gridlink
 from gridlink.config.spec import FieldSpec
+from gridlink.plan.cell_query import MOST_FOR_A_BUDGET
 from tests.plan.exchange import Exchange, couple, dealt, globe
 from tests.runs.meanings import band, first_frames, holds, row, run_file
 
@@ -52,3 +54,20 @@ def test_a_rank_with_no_cells_has_all_that_was_sent(story):
     frame = master.get("one", 0)
     assert frame.fraction("x").shape == (0,)
     assert frame.budget("x") == pytest.approx((3 * source.area[0, 0], 0), 1e-12)
+
+
+def test_producers_plan_the_budget_of_a_large_grid_and_count_a_repeated_column_once(story):
+    source = gridlink.Grid.rectilinear(np.arange(802) * 0.45, np.linspace(-90, 90, 401))
+    assert source.size > MOST_FOR_A_BUDGET
+    fields = "fields = { x = {}, total = { extensive = true } }"
+    run = story(run_file(fields, one="budget = true").replace("ranks = 1", "ranks = 4", 1))
+    index, names = np.asarray(source.index), run.folder.manifest().local
+    values = np.random.default_rng(0).random(source.size)
+    for rank, cells in enumerate((index[:, 399::-1], index[:, 400:800], index[:, 800:], index[:0])):
+        link = run.link("a", rank, names[rank % 3], grid=source, cells=cells)
+        link.put("out", 0, dict.fromkeys(("x", "total"), values[cells]))
+    frame = run.link("b", grid={"one": band(0, 9, lat=(0, 9))}).get("one", 0)
+    for name, weights in (("x", source.area), ("total", 1)):
+        amounts = values.reshape(source.shape) * weights
+        true = amounts[:, :800].sum(), amounts[200:220, :20].sum()
+        assert frame.budget(name) == pytest.approx(true, 1e-11)

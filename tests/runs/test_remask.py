@@ -63,6 +63,7 @@ def test_a_lagged_step_has_the_values_of_a_run_that_kept_its_mask(story):
                 right = others[(t - 30) // 20]
                 assert got["x"].tolist() == right["x"].tolist(), (t, way)
                 assert got.fraction("x").tolist() == right.fraction("x").tolist()
+                assert way != "counted" or got.budget("x") == pytest.approx(right.budget("x"))
         air.checkpoint(20 * job + 20)
         remask(run)
 

@@ -24,7 +24,8 @@ class Neighbours:
         anywhere, found = reaches_anywhere(coupling), []
         if shard in producers.footprints:
             readers = consumers.names if anywhere else consumers.under(producers.cover(shard))
-            found += [(coupling.producer, [shard]), (coupling.consumer, readers)]
+            beside = producers.under(producers.cover(shard)) if coupling.input.budget else []
+            found += [(coupling.producer, [shard, *beside]), (coupling.consumer, readers)]
         if shard in consumers.footprints:
             senders = producers.names if anywhere else producers.under(consumers.cover(shard))
             compares = closes_seam(coupling) or coupling.input.conserves

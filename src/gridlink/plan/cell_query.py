@@ -11,13 +11,16 @@ from gridlink.config.coupling import Coupling
 from gridlink.grids import cover, polygons
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
-from gridlink.plan.footprint import COARSE, Footprint, expand, two_owners
+from gridlink.plan.footprint import COARSE, Footprint, Patch, expand, two_owners
 from gridlink.plan.registration import LocalCells, Registration, squeeze
 from gridlink.regrid.sparse_operator import Index
 from gridlink.regrid.weights import reach
 
 BUDGET_RANK = 0
 """The consumer rank that learns what the producers sent in all."""
+
+MOST_FOR_A_BUDGET = 300_000
+"""Source cells that its shard may ask for. Of more, the producers plan their own totals."""
 
 _FINEST = 360
 _BIN_ACROSS = math.hypot(180 / COARSE, 180 / COARSE) + 0.01
@@ -66,8 +69,24 @@ def query(
     patches = {shard: each.grids[coupling.output.grid] for shard, each in producers.items()}
     patches = {shard: (in_seam and patch.with_retired) or patch for shard, patch in patches.items()}
     patches = {shard: patch for shard, patch in patches.items() if patch.owned.count}
-    if read.budget and BUDGET_RANK in targets:
+    if not (read.budget and BUDGET_RANK in targets):
+        return _needed(coupling, targets, patches, in_seam, read.conserves)
+    count = sum(patch.owned.count for patch in patches.values())
+    if count <= MOST_FOR_A_BUDGET or read.delivery == "direct":  # A rank fills in no lane.
         return _put_to(patches, Query())
+    only_sizes = _put_to(patches, Query(cells=np.zeros(0, np.int64)))
+    return _needed(coupling, targets, patches, in_seam, True) or only_sizes
+
+
+def _needed(
+    coupling: Coupling,
+    targets: Mapping[int, Registration],
+    patches: Mapping[str, Patch],
+    in_seam: bool,
+    of_all: bool,
+) -> dict[str, Query]:
+    """With `of_all`, a shard that has no such cells is asked too, for the sizes of its pieces."""
+    read = coupling.input
     shares = list(target_shares(coupling, targets).values())
     cells = Cells.versions([share.cells for share in shares])[0].unmasked()
     if not patches or not len(cells):
@@ -101,9 +120,22 @@ def query(
         bins |= _catchment(sources, cells, shares[0].whole_grid(), across[0])
     coarse = bins.reshape(COARSE, rows // COARSE, 2 * COARSE, -1).any(axis=(1, 3))
     near = [shard for shard, theirs in offered.items() if (theirs & coarse).any()]
-    return _put_to(
-        patches if read.weights or read.conserves else near, Query(rows, squeeze(bins), linked)
-    )
+    return _put_to(patches if read.weights or of_all else near, Query(rows, squeeze(bins), linked))
+
+
+def around_own(
+    grid: str, ranks: Mapping[int, Registration], producers: Mapping[str, Footprint]
+) -> dict[str, Query]:
+    """What a producer shard asks, of itself too, for its cells and any copies of them."""
+    cells, rows = Cells.merge([each.sources(grid, True) for each in ranks.values()]), COARSE
+    own, across = cells.cover(COARSE), cells.diameter()
+    while rows < _FINEST and 180 / rows > across:
+        rows *= 2
+    patches = {name: each.grids[grid] for name, each in producers.items() if each.grids}
+    near = [
+        name for name, p in patches.items() if (expand((p.with_retired or p).cover) & own).any()
+    ]
+    return _put_to(near, Query(rows, squeeze(cells.cover(rows))))
 
 
 def _put_to(shards: Collection[str], query: Query) -> dict[str, Query]:

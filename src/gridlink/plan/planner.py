@@ -9,7 +9,7 @@ from msgspec import structs
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import Method
 from gridlink.errors import ConfigError
-from gridlink.grids.arrays import Ints, distinct, starts_of
+from gridlink.grids.arrays import Ints, distinct
 from gridlink.grids.cells import Cells
 from gridlink.plan import path_choice
 from gridlink.plan.cell_query import (
@@ -22,6 +22,7 @@ from gridlink.plan.cell_query import (
     target_shares,
 )
 from gridlink.plan.field_groups import FieldGroup, field_groups
+from gridlink.plan.integrals import budget_rows
 from gridlink.plan.integrals.columns import areas_once, conserving
 from gridlink.plan.registration import LocalCells, Registration, as_owned
 from gridlink.plan.repeats import closes_seam
@@ -31,7 +32,6 @@ from gridlink.plan.sources import Sources
 from gridlink.plan.vectors_and_totals import refuse_doubts
 from gridlink.plan.weighting import Weighting, budget_areas, weighting
 from gridlink.regrid.alignment import closed
-from gridlink.regrid.rows import Rows
 from gridlink.regrid.sparse_operator import SparseOperator
 
 __all__ = ["Query", "SourceCells", "answer", "build", "query"]
@@ -67,7 +67,9 @@ def build(
     sources = Sources(coupling, source_cells)
     demands = _demands(coupling, sources, target, shares, places, excused, fellows, diameters)
 
-    direct = path_choice.may_be_direct(coupling)
+    has_budget = coupling.input.budget and BUDGET_RANK in shares
+    lacks_budget = has_budget and len(sources) < sum(sources.sizes)
+    direct = not lacks_budget and path_choice.may_be_direct(coupling)
     direct = direct and path_choice.is_direct(coupling, _traffic(demands, sources), cores)
     by_field_group, borders = zip(
         *(_inboxes(each, sources, direct) for each in demands), strict=True
@@ -75,8 +77,9 @@ def build(
     inboxes = {rank: [each[rank] for each in by_field_group] for rank in shares}
     routers = [demand.router for demand in demands]
     columns = [demand.columns for demand in demands if demand.columns]
-    for mine in inboxes.values() if columns else ():
-        if any(len(inbox.pieces) for inbox in mine):  # An integral is of every piece.
+    for rank, mine in inboxes.items():
+        conserves = columns and any(len(inbox.pieces) for inbox in mine)
+        if conserves or (lacks_budget and rank == BUDGET_RANK):  # An integral is of every piece.
             mine[0] = mine[0]._replace(pieces=np.flatnonzero(sources.sizes))
 
     tables = _tables(routers, inboxes, sources, direct=False)
@@ -89,7 +92,7 @@ def build(
             budget_areas(coupling, shares[rank]),
         )
     bare = np.logical_or.reduce([d.router.counts == 0 for d in demands if not d.field_group.budget])
-    return ShardSchedule(
+    schedule = ShardSchedule(
         direct,
         {sources.shards[shard]: table for shard, table in tables.items()},
         parts,
@@ -97,6 +100,9 @@ def build(
         border=sum(borders),
         columns={shard: [each[shard] for each in columns] for shard in sources.shards if columns},
     )
+    if lacks_budget:
+        budget_rows.leave_to_producers(coupling, schedule, source_cells)
+    return schedule
 
 
 def _demands(
@@ -122,7 +128,8 @@ def _demands(
 
     for field_group in field_groups(coupling):
         if field_group.budget:
-            totals = _totals(coupling, field_group, sources, BUDGET_RANK in shares)
+            is_ours = BUDGET_RANK in shares and len(sources) == sum(sources.sizes)
+            totals = budget_rows.totals(coupling, field_group, sources, is_ours)
             wanted = {rank: np.arange(len(totals.rows) * (rank == BUDGET_RANK)) for rank in shares}
             demands.append(
                 _Demand(field_group, Router(field_group, sources, target, totals), wanted)
@@ -143,21 +150,6 @@ def _demands(
         router = Router(field_group, sources, target, weights)
         demands.append(_Demand(field_group, router, cells, columns))
     return demands
-
-
-def _totals(
-    coupling: Coupling, field_group: FieldGroup, sources: Sources, wanted: bool
-) -> Weighting:
-    """One row for each piece, whose weights are its cells' areas, or 1 for an extensive field."""
-    counted = sources.cells.counted() if wanted else sources.cells.take(slice(0))
-    piece = sources.piece[sources.number(counted.index)]
-    order = np.argsort(piece, kind="stable")
-    counts = np.bincount(piece)
-    weights = (
-        np.ones(len(counted)) if field_group.extensive else counted.area_by(coupling.input.areas)
-    )
-    rows = Rows(starts_of(counts[counts > 0]), counted.index[order], weights[order])
-    return Weighting(rows, rows.sums())
 
 
 def _traffic(demands: list[_Demand], sources: Sources) -> path_choice.Traffic:

@@ -45,7 +45,7 @@ class Route(Struct, frozen=True, eq=False, omit_defaults=True):
         )
 
 
-class SendTable(Struct, frozen=True, eq=False):
+class SendTable(Struct, frozen=True, eq=False, omit_defaults=True):
     """What one producer shard, or in a lane one rank, sends. Each row is in it once."""
 
     needs: dict[int, list[int]]
@@ -54,6 +54,8 @@ class SendTable(Struct, frozen=True, eq=False):
     """For each field group."""
     rows: dict[int, list[Index]]
     """For each consumer rank and field group, its rows of the route."""
+    blank: tuple[int, ...] = ()
+    """The budgets' routes that the producer shard is to fill in. They will read every row."""
 
 
 class AssemblyPlan(Struct, frozen=True, eq=False):

@@ -68,8 +68,10 @@ def _source_cells(schedules: Iterable[ShardSchedule]) -> dict[int, Ints]:
     found: dict[int, list[Ints]] = {}
     for table in (table for schedule in schedules for table in schedule.tables.values()):
         for rank, rows in table.rows.items():
-            for whole, own in zip(table.routes, rows, strict=True):
+            for k, (whole, own) in enumerate(zip(table.routes, rows, strict=True)):
                 sources = distinct(whole.operator.take(own).sources.astype(np.int64))
+                if k in table.blank and len(own):
+                    sources = np.arange(sum(whole.sizes))
                 starts = starts_of(np.array(whole.sizes, np.int64))
                 piece = np.searchsorted(starts, sources, "right") - 1
                 producers = np.array(whole.producers, np.int64)[piece]
