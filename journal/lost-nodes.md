@@ -15,8 +15,22 @@ Slurm nodes, with all settings at their defaults.
 ## Who notices
 
 The supervisor now asks the coordinator which brokers are absent, for how long, and whether a shard needs them. The answer takes no survey.
-`launch/slurm/losses.py` makes every decision from it. Under `--share`, a supervisor asks only before it restarts a rank, so a thousand machines
-do not poll one coordinator. Those commands still exit with 1 for a lost machine, as the manual of 0.5.0 says.
+`launch/slurm/losses.py` makes every decision from it. Under `--share`, a supervisor acts on it only once a rank has crashed. It then stops
+the run, and blames the lost machine. The run's record says that this was a loss, so every command exits with 75.
+
+## Two voters
+
+Without a majority nobody can stop the run, and the commands asked for a coordinator for six times `timeouts.lost`.
+
+| Option | Verdict |
+| --- | --- |
+| Give up at the first crash, if no coordinator answers | A machine whose ranks have finished, or wait for live ones, sees no crash |
+| Ask the machine's own broker whether it has a coordinator | A coordinator outlasts its quorum |
+| **Each supervisor asks the coordinator every 5 s** | Built. On 1,000 machines that is 200 small requests a second, which was not measured |
+
+Records that take no writes count as stalled while two voters' brokers answer, for up to `timeouts.stalled`. The same rule keeps a checkpoint
+waiting, which used to fail after `lost`. The first version asked only through the machine's own broker, so one
+frozen broker would have ended a healthy share.
 
 ## Both holders
 

@@ -10,3 +10,6 @@ A spill lets slots and the heap be used again, but returns little to the kernel.
 for a model that grows later.
 
 The tests give the reader a made-up cgroup tree, and real brokers a made-up figure. None runs under a real limit.
+
+`failures/11` still fails. It kills a broker that has grown by 300 MB, but sets no limit, so the kernel reports ample free memory and no budget can
+know of it.

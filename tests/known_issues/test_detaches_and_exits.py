@@ -37,7 +37,6 @@ def test_a_close_detaches_a_rank_that_has_gone_on_after_a_failed_call(start_run)
     promised(detached(run) == ["air"], "its steps are still kept")
 
 
-@open_bug("endings16/03")
 def test_a_job_outlives_all_its_brokers_though_one_component_had_finished(start_run):
     keys = {"puts": True, "checkpoint_every": 10}
     text = "".join(model(n, command=f"python model.py {n}", **keys) for n in ("land", "ocean"))

@@ -33,7 +33,7 @@ def test_the_run_fails_if_it_is_switched_off(drained):
     doomed.destroy()
     (run.path / "crash-atmosphere-0-7").touch()
     (run.path / "hold-atmosphere-6").unlink()
-    assert [machine.wait() for machine in others] == [1, 1, 1]
+    assert [machine.wait() for machine in others] == [75, 75, 75]
 
 
 def test_its_ranks_may_take_long_to_restart(drained):

@@ -60,7 +60,7 @@ def test_a_spare_that_was_not_needed(held, end):
     else:
         for machine in machines[:3]:
             machine.destroy()
-    assert spare.wait() == (end != "finish"), spare.output
+    assert spare.wait() == {"finish": 0, "down": 1, "power cut": 75}[end], spare.output
 
 
 def test_a_spare_that_comes_second_to_a_restarted_broker_stands_by_again(held):

@@ -1,6 +1,7 @@
 """Seeds that come back without their disks, one after the other."""
 
 import shutil
+import signal
 
 import psutil
 import pytest
@@ -8,11 +9,12 @@ import pytest
 import gridlink
 from gridlink.client import admin
 from gridlink.launch.local import is_alive
+from gridlink.launch.strays import send
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.launch.runs import HOSTS, free_seeds, token_file
-from tests.runs.stories import GRID, pair, put, read
+from tests.runs.stories import GRID, Pending, pair, put, read, table
 
 
 class Seeded:
@@ -124,3 +126,20 @@ def test_a_second_seed_may_lose_its_disk_before_the_first_votes_again(seeded, tm
     seeded.kill(0, 1, emptied=True)
     seeded.start(0, 1)
     nothing_saved_is_lost(seeded)
+
+
+def test_a_checkpoint_outwaits_an_etcd_that_only_stalls(start_run):
+    etcd_or_skip()
+    text = table("timeouts", lost=6) + pair(ocean={"checkpoint_every": 10})
+    seeded = Seeded(start_run(text, up=False))
+    family = (psutil.Process(each.pid).children(True) for each in seeded.brokers.values())
+    members = [each for children in family for each in children if each.name() == "etcd"]
+    with seeded.join("ocean") as ocean, seeded.join("air"):
+        put(ocean, 0)
+        send(members, signal.SIGSTOP)
+        try:
+            checkpoint = Pending(ocean.checkpoint, 10).still_waits(12)
+        finally:
+            send(members, signal.SIGCONT)
+        checkpoint.result()
+        assert ocean.restart_time == 10

@@ -4,9 +4,11 @@ import os
 import signal
 from itertools import product
 
+import psutil
 import pytest
 
 from gridlink.client import admin
+from gridlink.launch.strays import send
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, results, wait_until
@@ -45,10 +47,36 @@ def test_a_job_ends_at_the_first_crash_for_a_machine_that_nobody_replaces(start)
     at_step_6(run)
     doomed.destroy()
     (run.path / "hold-ocean-6").unlink()
-    assert [machine.wait() for machine in others] == [1, 1, 1]
+    assert [machine.wait() for machine in others] == [75, 75, 75]
     output = "".join(machine.output for machine in others)
     assert "m3, with --share 3/4, has not answered" in output, output
     assert output.count("begins at") == 3, output
+
+
+def test_a_next_job_is_wanted_too_if_the_lost_ranks_have_no_checkpoints(start):
+    run, _, (*others, doomed) = start(coupled(), shares(4))
+    at_step_6(run)
+    doomed.destroy()
+    (run.path / "hold-ocean-6").unlink()
+    assert [each.wait() for each in others] == [75] * 3, [each.output for each in others]
+
+
+@pytest.mark.parametrize("keeps_coordinator", [True, False])
+def test_a_job_that_loses_two_voters_says_so_and_the_next_goes_on(start, keeps_coordinator):
+    run, seeds, machines = start(coupled(True), [*shares(4), "spare"])
+    at_step_6(run), wait_until(lambda: "Standing by" in machines[4].output)
+    brokers = admin.status(RunFolder(run.path / "disk0"), PATIENCE).brokers
+    leader = next(int(each.name[1:]) for each in brokers if each.coordinator)
+    kept = machines[(leader + (not keeps_coordinator)) % 3]
+    doomed = [psutil.Process(each.pid) for each in machines[:3] if each is not kept]
+    family = [each for parent in doomed for each in (parent, *parent.children(True))]
+    for blow in signal.SIGSTOP, signal.SIGKILL:
+        send(family, blow)
+    for machine in kept, *machines[3:]:
+        assert machine.wait() == 75 and "two of the three voters" in machine.output, machine.output
+    (run.path / "hold-ocean-6").unlink()
+    results([start_machine(run, seeds, *each) for each in enumerate(shares(4))])
+    assert reads(run, "atmosphere", 1)[-8:] == EVERY_STEP[4:]
 
 
 def test_all_machines_go_back_when_both_holders_of_a_shard_crash(start):

@@ -239,7 +239,7 @@ def test_a_machine_that_was_frozen_while_the_run_ended_ends_too(start_run, tmp_p
     hold.unlink()
     results(machines)
     broker.kill()  # Whatever the others sent it last is lost, as it is behind a cut.
-    assert straggler.wait() == 1
+    assert straggler.wait() == 75
     assert "the seeds are gone, and have not said whether the run did" in straggler.output
     assert reads(run, "atmosphere") == EVERY_STEP
 

@@ -87,7 +87,7 @@ def test_no_machine_exits_with_0_if_the_last_rank_never_finishes(start_run, endi
                 cli("drain", "m3", "--lost", "--dir", first).returncode == 0 or not others[0].alive
             )
         )
-    assert [machine.wait() for machine in others] == [1, 1, 1]
+    assert [machine.wait() for machine in others] == [1 if ending in ("crash", "down") else 75] * 3
     assert ending == "down" or all("failed on machine m3" in each.output for each in others)
 
 

@@ -1,4 +1,3 @@
-from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -59,8 +58,10 @@ def command(
     import socket
 
     from gridlink.config.runfile import load
+    from gridlink.errors import GridlinkError
     from gridlink.launch import broker_setup, supervisor
     from gridlink.launch.broker_config import BrokerConfig
+    from gridlink.launch.crash_report import MachineLost
     from gridlink.launch.per_machine import (
         SPARE,
         NameTaken,
@@ -93,16 +94,27 @@ def command(
     addresses = seeds.replace(",", " ").split()
     unused = not place.manifest_file.exists()
     config = broker_setup.settle(run, place, config, addresses, token_file, bool(machine))
-    while share:
+
+    def run_share() -> int:
         own = stand_by(run, place, config, unused, length) if share == SPARE else (config, False)
         if isinstance(own, int):
-            raise typer.Exit(supervisor.OUT_OF_TIME if own else 0)
+            return supervisor.AT_CUT if own else 0
         launcher = PerMachineLauncher(run, place, *own)
         echo = None if quiet else typer.echo
-        with suppress(NameTaken):
-            status = supervisor.run(
+        try:
+            return supervisor.run(
                 launcher, cwd=run_file.parent, restarts=restarts, echo=echo, length=length
             )
-            raise typer.Exit(supervisor.OUT_OF_TIME if status == supervisor.AT_CUT else status)
+        except GridlinkError as error:
+            raise (MachineLost(str(error)) if launcher.has_lost_machine else error) from None
+
+    while share:
+        try:
+            status = run_share()
+        except NameTaken:
+            continue
+        except MachineLost as error:
+            status = supervisor.leave_to_next_job(error)
+        raise typer.Exit(supervisor.OUT_OF_TIME if status == supervisor.AT_CUT else status)
     log_as_broker(place.log_file(config.name))
     config.serve(place)

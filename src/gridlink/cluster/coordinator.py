@@ -88,7 +88,7 @@ class Coordinator:
         )
         self._stopping = Stopping(self.view, records, self._brokers, self._publish)
         self._vacancies = Vacancies(self.view, self._brokers, self._registry, self._apart)
-        self._checkpoints = CheckpointAnswers(env, spec, records, self._apart)
+        self._checkpoints = CheckpointAnswers(env, spec, records, self._brokers, self._apart)
         self._disk_tests = DiskTests(self._brokers)
         self._namesakes = Namesakes(self._brokers, self.receive, spec.lost)
         half_rebuilt = bool(records.committed.get(REPLACING))
@@ -370,7 +370,9 @@ class Coordinator:
             )
         if isinstance(request, m.GetLosses):
             absent, replayable = self._vacancies.absences(), self._generations.is_replayable()
-            return broker.peer.send(m.Losses(request.ticket, absent, run.generation, replayable))
+            quorum = self._checkpoints.has_quorum()
+            losses = m.Losses(request.ticket, absent, run.generation, replayable, quorum)
+            return broker.peer.send(losses)
         if isinstance(request, m.Drain) and request.lost and not run.stopping:
             return self._give_up(broker, request)
         if self._is_early(request):
@@ -380,7 +382,7 @@ class Coordinator:
             self._awaiting_end[request.machine] = broker, request.ticket
             return self._tell_of_end()
         if isinstance(request, m.Stop):
-            self._stopping.begin(request)
+            self._stopping.begin(request, broker.holder.machine)
             return self._deferred.append((broker, request))
         if run.stopping:
             reply = m.Failed(request.ticket, STOPPED)
@@ -665,7 +667,7 @@ class Coordinator:
         failure = self._stopping.failure if run.finished else None
         while self._awaiting_end and run.stopping and (self._stopping.over or not run.finished):
             _, (broker, ticket) = self._awaiting_end.popitem()
-            ended = m.Ended(ticket, run.finished, run.cut_short)
+            ended = m.Ended(ticket, run.finished, run.cut_short, run.lost)
             reply = m.Failed(ticket, failure) if failure else ended
             self._records.after(partial(broker.peer.send, reply))
 

@@ -65,11 +65,13 @@ class Stopping:
         """The lives that have been seen to vote. One slow answer of etcd's takes no record away."""
         self.untold: set[str] = set()
         """The shards whose replays cannot be compared, which the next job will let pass."""
-        self.over = False
+        self.over = self._lost = False
         self.failure: Failure | None = None
 
-    def begin(self, request: m.Stop) -> None:
+    def begin(self, request: m.Stop, machine: str) -> None:
+        """A `machine` blames another only if that is lost."""
         if self.request is None:
+            self._lost = request.failed not in ("", machine)
             self.request, self._began = request, self._brokers.ticks
         self._brokers.changed = True
 
@@ -93,7 +95,7 @@ class Stopping:
             return
         request = self.request
         run = replace(view.run, stopping=True, failed=request.failed, finished=request.finished)
-        self._publish("run", replace(run, cut_short=request.cut_short, job=None))
+        self._publish("run", replace(run, cut_short=request.cut_short, lost=self._lost, job=None))
         brokers.changed = True
 
     def finish(self) -> None:

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Collection, Iterable
 from contextlib import suppress
+from functools import partial
 from math import inf
 
 from msgspec.structs import replace
@@ -16,15 +17,17 @@ from gridlink.client import admin
 from gridlink.cluster.metadata import COMMON
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.periods import Interval
-from gridlink.errors import ConfigError, GridlinkError, NotSaved, PeerLost, RunStopped, Timeout
+from gridlink.errors import ConfigError, GridlinkError, NotSaved, RunStopped, Timeout
 from gridlink.launch import stop_note
 from gridlink.launch.broker_config import BrokerConfig, split_address
 from gridlink.launch.broker_process import BrokerProcess
-from gridlink.launch.crash_report import RunFailed
+from gridlink.launch.crash_report import MachineLost, RunFailed
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.local import START_TIMEOUT, STOP_TIMEOUT
 from gridlink.launch.stop_note import StopNote
+from gridlink.launch.supervision.asking import ask
 from gridlink.launch.supervision.end_watch import EndWatch
+from gridlink.launch.supervision.quorum_watch import QuorumWatch
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import BrokerInfo, RunFolder
 from gridlink.wire.messages import Absence
@@ -36,7 +39,7 @@ log = logging.getLogger(__name__)
 SPARE = "spare"
 _LOOK_SECONDS = 1.0
 _LONGEST_REST = 10.0
-_LONGEST_GLANCE = 60.0
+_GLANCE, _LONGEST_GLANCE = 3.0, 60.0
 _STANDBY_SECONDS = 0.1
 _LOOKERS = 3
 _KNOCKS = 6
@@ -50,6 +53,7 @@ _UNTOLD = (
     "the seeds are gone, and have not said whether the run did finish. The other machines' "
     "commands tell."
 )
+_LEFT_BEHIND = f"The ranks here have finished, but {_UNTOLD}"
 
 
 class NameTaken(Exception):
@@ -83,22 +87,24 @@ def stand_by(
         log.warning("No machine of %s can be replaced: it has no checkpoint_every.", name)
     me, end, vacancy, cut = 1 + secrets.randbits(62), EndWatch(folder), None, None
     end.start()
+    quorum = QuorumWatch(folder, end, run.lost)
     with suppress(RunStopped):
         vacancy = admin.standby(folder, me, START_TIMEOUT + run.lost, unused=unused)
         cut = admin.begin_job(folder, length, False, run.lost) if length and not vacancy else 0
         log.info("Standing by.")
+        offer = partial(admin.standby, folder, me, run.lost, unused=unused)
         while not vacancy and end.wait(_STANDBY_SECONDS) is None:
             try:
-                vacancy = admin.standby(folder, me, run.lost, unused=unused)
+                vacancy = ask(offer, 0, quorum.check)
             except Timeout as error:
                 if not any(map(_listens, folder.manifest().seeds)):
                     break
                 log.warning("%s", error)
     if not vacancy:
         if (finished := end.wait(_LONGEST_REST)) is None:
-            raise PeerLost(f"This spare was not needed, but {_UNTOLD}")
+            raise MachineLost(f"This spare was not needed, but {_UNTOLD}")
         if not finished:
-            raise RunStopped(_UNFINISHED)
+            raise (MachineLost if end.lost else RunStopped)(_UNFINISHED)
         if end.unsaved:
             raise end.unsaved
         if length and cut is None:
@@ -121,6 +127,8 @@ class PerMachineLauncher(Launcher):
         self._config, self.heir = config, heir
         self._index, _ = parse_share(config.share)
         self._blamed = config.machine
+        self.has_lost_machine = False
+        """Once it has stopped: whether the run was stopped for that."""
         self._restarts: dict[str, int] = {}
         self._components = {task.component for task in self.tasks()}
         self._heard_restarts: dict[str, int] = {}
@@ -160,6 +168,7 @@ class PerMachineLauncher(Launcher):
 
     def start(self) -> None:
         self._broker_process = BrokerProcess(self._config, self.folder)
+        self._quorum = QuorumWatch(self.folder, self._end, self.run.lost, lambda: self._via)
         if self.heir:
             try:
                 self._recall_others()
@@ -180,21 +189,34 @@ class PerMachineLauncher(Launcher):
             self._leave_at = min(self._leave_at, time.monotonic() + self.run.lost)
         if time.monotonic() > self._leave_at:
             raise (RunFailed if note.failed else RunStopped)(_UNFINISHED)
+        if self._quorum.is_lost and self._unanswered_knocks:
+            raise MachineLost(_LEFT_BEHIND)
+        self._quorum.check()
 
     def await_machines(self) -> None:
         """Ranks that started again would only wait for it once more."""
-        while absence := self._missed():
+        while absence := self._missed(self.run.lost):
             if absence.seconds >= self.run.lost:
                 self._blamed = absence.card.machine
-                raise RunFailed(
+                raise MachineLost(
                     f"Machine {self._blamed}, with --share {absence.card.share}, has not answered "
                     f"for {absence.seconds:.0f} s, and no spare has taken its place."
                 )
             time.sleep(_LOOK_SECONDS)
 
-    def _missed(self) -> Absence | None:
+    def why_leave(self, failing: bool = False) -> str:
+        if not (failing and self._blamed == self._config.machine and self._broker_process.running):
+            return ""
+        with suppress(GridlinkError):
+            if absence := self._missed(_GLANCE):
+                self._blamed = absence.card.machine
+                return f"since the job has lost machine {self._blamed}"
+        return ""
+
+    def _missed(self, timeout: float) -> Absence | None:
         """A machine that has long been silent with its ranks, unless a power cut is the cause."""
-        absent = admin.losses(self.folder, self.run.lost).absent
+        losses = admin.losses(self.folder, timeout)
+        absent = losses.absent if losses.quorum else []
         silent = [each for each in absent if each.card.share and each.seconds > self.run.lost / 2]
         if not silent or any(each.awaited for each in absent):
             return None
@@ -292,8 +314,9 @@ class PerMachineLauncher(Launcher):
 
     def stop(self, failed: bool) -> None:
         self._ended.set()
+        failed |= self._blamed != self._config.machine
         try:
-            if failed and self._broker_process.watch():
+            if failed and not self._quorum.is_lost and self._broker_process.watch():
                 self._stop_run(keep_status=self._index < _WITNESSES, failed=self._blamed)
         except RunFailed:
             pass  # The broker cannot run, which is the failure or comes second to it.
@@ -303,10 +326,10 @@ class PerMachineLauncher(Launcher):
         finally:
             whole = self._broker_process.stop()
         note = stop_note.read(self.folder)
+        self.has_lost_machine = whole and (note.lost or self._end.lost)
         if (culprit := note.failed) not in ("", self._blamed):
-            log.warning(
-                "The run failed on machine %s, whose command says why, or is lost.", culprit
-            )
+            why = "which is lost" if note.lost else "whose command says why"
+            log.warning("The run failed on machine %s, %s.", culprit, why)
         if not whole:
             raise NotSaved(f"Broker {self._config.name} could not write what it held to its disk.")
         if self._end.unsaved:
@@ -377,7 +400,7 @@ class PerMachineLauncher(Launcher):
         if knocks and self.has_finished():
             return True
         if len(knocks) >= _LEAST_KNOCKS and knocks[-1] - knocks[0] >= self.run.lost:
-            raise PeerLost(f"The ranks here have finished, but {_UNTOLD}")
+            raise MachineLost(_LEFT_BEHIND)
         return False
 
     def _may_yet_be_told(self) -> bool:

@@ -20,6 +20,8 @@ class StopNote(Struct, frozen=True, kw_only=True):
     """The run was stopped because all its ranks had finished."""
     failed: str = ""
     """The machine whose failure or loss stopped the run, if that did."""
+    lost: bool = False
+    """It was its loss."""
     cut_short: bool = False
     error: str = ""
     """Why this machine's supervisor gave up, if it did."""
@@ -27,7 +29,13 @@ class StopNote(Struct, frozen=True, kw_only=True):
 
 def of(run: RunRecord) -> StopNote:
     saved = run.saved_in == run.generation
-    return StopNote(saved=saved, finished=run.finished, failed=run.failed, cut_short=run.cut_short)
+    return StopNote(
+        saved=saved,
+        finished=run.finished,
+        failed=run.failed,
+        lost=run.lost,
+        cut_short=run.cut_short,
+    )
 
 
 def read(folder: RunFolder) -> StopNote:

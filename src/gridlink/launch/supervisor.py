@@ -36,7 +36,7 @@ from gridlink.launch.supervision.restart_policy import RestartPolicy
 from gridlink.launch.tasks import Task, TaskProcess, end
 from gridlink.util.file_errors import is_outage
 from gridlink.wire import widening
-from gridlink.wire.records import RESTARTING, REWOUND, STOPPED
+from gridlink.wire.records import POWER_CUT, RESTARTING, REWOUND, STOPPED
 from gridlink.wire.status import Status
 
 log = logging.getLogger(__name__)
@@ -98,8 +98,12 @@ def run(
         try:
             return supervisor.run()
         except MachineLost as error:
-            log.warning("%s The next job can resume.", error)
-            return OUT_OF_TIME
+            return leave_to_next_job(error)
+
+
+def leave_to_next_job(error: MachineLost) -> int:
+    log.warning("%s The next job can resume.", error)
+    return OUT_OF_TIME
 
 
 @contextmanager
@@ -456,6 +460,9 @@ class _Supervisor:
             what = "it" if len(group) == 1 else f"all of {crash.task.component}"
             tries = self._tries.counts[crash.task]
             log.warning("%s. Restarting %s (%d of %d).", crash, what, tries, self._restarts)
+        if any(POWER_CUT.text in crash.words for crash in crashes):  # Their last puts may be gone.
+            for task in (task for task in self._tasks if task.finished or task in self._exited):
+                restarting |= dict.fromkeys([] if task in restarting else self._restart_group(task))
         for component in {task.component for task in restarting}:
             self._announce_restart(component)
         for component in self._launcher.restarted_elsewhere():

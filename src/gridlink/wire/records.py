@@ -11,6 +11,11 @@ from gridlink.config.times.periods import Interval
 from gridlink.wire.identity import Identity
 from gridlink.wire.report import Failure
 
+POWER_CUT = Failure(
+    "DataLost",
+    "all the brokers stopped at once, and the steps that were only in their memory are gone. "
+    "Restart every component from its last checkpoint.",
+)
 STOPPED = Failure(
     "RunStopped", "the run was stopped, by `gridlink down` or by a machine that failed."
 )
@@ -203,6 +208,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     """Whether some rank is known not to have closed by then."""
     job: Job | None = None
     """Of the supervisors, from their start until the run is stopped."""
+    lost: bool = False
+    """Whether the machine that `failed` was gone, so that a next job may do better."""
 
     @property
     def history(self) -> int:
@@ -223,11 +230,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
             )
             return Failure("RunStopped", text)
         if generation < self.fence:
-            return Failure(
-                "DataLost",
-                "all the brokers stopped at once, and the steps that were only in their memory are "
-                "gone. Restart every component from its last checkpoint.",
-            )
+            return POWER_CUT
         return None
 
 

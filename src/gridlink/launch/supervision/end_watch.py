@@ -25,7 +25,7 @@ class EndWatch:
         self._started: set[int] = set()
         self.finished: bool | None = None
         """Whether all ranks had finished, once the run is known to have stopped."""
-        self.cut_short = False
+        self.cut_short = self.lost = False
         self.unsaved: NotSaved | None = None
         """If they had, but their steps are not all on two disks."""
 
@@ -47,7 +47,8 @@ class EndWatch:
         while self.finished is None:
             try:
                 ended = admin.await_end(self._folder, seed, asker, renew, life)
-                self.cut_short, self.finished = ended.cut_short, ended.finished
+                self.cut_short, self.lost = ended.cut_short, ended.lost
+                self.finished = ended.finished
             except Timeout:
                 pass
             except NotSaved as error:

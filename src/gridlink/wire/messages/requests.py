@@ -177,6 +177,8 @@ class Losses(Reply):
     generation: int
     replayable: bool
     """Some steps are lost, and a `RollBack` would have them put again."""
+    quorum: bool = True
+    """False if the records take no writes, and that is no mere stall."""
 
 
 class RollBack(Request):
@@ -197,6 +199,7 @@ class AwaitEnd(Request):
 class Ended(Reply):
     finished: bool
     cut_short: bool
+    lost: bool = False
 
 
 class Restart(Request):
