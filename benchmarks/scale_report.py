@@ -63,7 +63,7 @@ def report(options: argparse.Namespace, notes: Notes) -> Figures:
             found["broker_mib_p50_most"], found["broker_files_p50_most"] = map(_p50_most, sizes.T)
     if done == scenario.steps:
         try:
-            summary = summarize(gathered, whole_archive=False)
+            summary = summarize(gathered)
         except GridlinkError as error:
             return found | {"faults": [str(error)]}
         found["checked_values"] = summary.checked_values

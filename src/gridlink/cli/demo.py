@@ -86,7 +86,7 @@ def command(
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
 
     if directory and report:
-        summary = summarize(directory, whole_archive=False)
+        summary = summarize(directory)
     else:
         sized = scenario.named(Size.halvard if full else size).scaled(fraction)
         wanted = structs.replace(

@@ -21,7 +21,7 @@ class ArchiveCheck(NamedTuple):
 
 def check_archive(world: World, archive: Path) -> ArchiveCheck:
     due = found = values = wrong = 0
-    if not world.scenario.consumers:
+    if world.scenario.apart or not world.scenario.consumers:
         return ArchiveCheck(0, 0, 0, 0)
     for name, feed in FEEDS["archiver"].items():
         domain = world.domains[feed.producer]

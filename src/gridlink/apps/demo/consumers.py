@@ -19,7 +19,12 @@ def run_consumer(world: World, component: str, rank: int, record: Records, direc
 
         grids = {name: world.domains[name].grid for name in FEEDS[component]}
         consumer = Consumer(handle, component, rank=rank, grid=grids)
-        archive(consumer, directory / "archive", on_frame=check)
+        if world.scenario.apart:  # Its ranks need a shared folder to write their one file.
+            with consumer.joined(grids, leave_on=KeyboardInterrupt) as link:
+                for read in consumer.reads(link, grids):
+                    check(read)
+        else:
+            archive(consumer, directory / "archive", on_frame=check)
     else:
         from gridlink.apps.viewer.viewer import view
 

@@ -116,8 +116,7 @@ def _percent(mean: float, margin: float) -> str:
     return f"{mean:.2f}%" if math.isnan(margin) else f"{mean:.2f} ± {margin:.2f}%"
 
 
-def summarize(directory: Path, whole_archive: bool = True) -> Summary:
-    """Without `whole_archive`, the archive's files may have stayed on other machines."""
+def summarize(directory: Path) -> Summary:
     scenario, ledger = Scenario.load(directory), Ledger(directory)
     records = {name: ledger.gather(scenario, name) for name in scenario.components}
     for component, found in records.items():
@@ -129,7 +128,7 @@ def summarize(directory: Path, whole_archive: bool = True) -> Summary:
     faults = [f"the {name} read {count:,} wrong values" for name, count in wrong.items() if count]
     if archive.wrong:
         faults.append(f"the archive holds {archive.wrong:,} wrong values")
-    if whole_archive and archive.found < archive.due:
+    if archive.found < archive.due:
         faults.append(f"the archive lacks {archive.due - archive.found} daily files")
     drift = _conservation_error(records["ocean"], records["atmosphere"])
     if not drift <= _CONSERVATION:
