@@ -16,14 +16,13 @@ from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.errors import GridlinkError
 from gridlink.util import signals
 from gridlink.wire import messages as m
-from gridlink.wire.segment import ALARM, PINNED, RETURNED
+from gridlink.wire.segment import PINNED
 
 
 class UsualGet:
     __slots__ = (
-        *("_account", "_assembler", "_confirm", "_cursor", "_every", "_far", "_flow", "_forms"),
-        *("_labels", "_layout", "_near", "_noted", "_poller", "_segment", "_session", "_source"),
-        *("_turns", "_word", "_words", "time"),
+        *("_account", "_assembler", "_confirm", "_cursor", "_far", "_flow", "_forms", "_labels"),
+        *("_layout", "_poller", "_segment", "_session", "_source", "_turns", "_words", "time"),
     )
 
     def __init__(
@@ -40,11 +39,9 @@ class UsualGet:
         self._session, self._poller, self._turns = session, session.poller, turns
         self._flow, self._cursor, self._forms, self._account = flow, flow.cursor, forms, account
         self._source, self._assembler, self._layout = flow.source, flow.assembler, flow.layout
-        self._near, self._far = session.holders
+        self._far = session.holders[1]
         self._segment, self._words = session.segment, session.segment.words
-        self._word, self._every = flow.cursor.word, flow.coupling.input.every
         self._confirm = session.addressed(m.ConfirmLife(flow.coupling.name, 0))
-        self._noted = session.addressed(m.Noted(flow.coupling.name, 0))
         self._labels = last._tile, last._renamed
         self.time = flow.cursor.next
         """The read that it is ready for. It tries each only once."""
@@ -74,7 +71,7 @@ class UsualGet:
             arrays = None if out is None else OutArrays(out, self._forms)
             return self._read(time, arrays, keep, deliver, handover)
         except GridlinkError as error:
-            turns.on_error(named(error, turns.who, "get", self._noted.input, t))
+            turns.on_error(named(error, turns.who, "get", self._confirm.input, t))
             raise
         finally:
             turns.depth -= 1
@@ -84,7 +81,7 @@ class UsualGet:
         self, time: int, arrays: OutArrays | None, keep: Keep, deliver: Deliver, handover: Handover
     ) -> Frame | None:
         session, poller, flow, source = self._session, self._poller, self._flow, self._source
-        segment, words, word, began = self._segment, self._words, self._word, poller.now()
+        segment, words, cursor, began = self._segment, self._words, self._cursor, poller.now()
         if session.fatal or session.segment is not segment:
             return None
 
@@ -128,13 +125,13 @@ class UsualGet:
             signals.run_handlers()
 
             # The note makes the read certain.
-            cursor, noted, unread = self._cursor, self._noted, time + self._every
-            if session.fatal or cursor.noted_in is None or not words.swap(word, time, unread):
+            if session.fatal or not (cursor.noted_in is segment is session.segment):
                 return None
-            cursor.next, cursor.carrier, noted.time = unread, None, time
-            cursor.receipt = handover.receipt = words, word + RETURNED, unread
+            if not cursor.note(time):
+                return None
+            handover.receipt = cursor.receipt
             handover.begin(flow.cursors, self._turns.handovers)
-            self._far.send(noted)
+            cursor.passed(time)
             if frame is None:
                 frame = self._assembler.frame(time, self._layout, rows, into)
                 frame._tile, frame._renamed, frame._out = *self._labels, into
@@ -150,8 +147,7 @@ class UsualGet:
             deliver(frame)
         if source.keeps_rows:
             source.passed(time)
-        self.time, flow.wants_building = unread, flow.builds_ahead
+        self.time, flow.wants_building = cursor.next, flow.builds_ahead
         self._account(began, time)
-        if unread >= words[word + ALARM]:
-            self._near.send(noted)
+        cursor.heed_alarm()
         return frame

@@ -123,6 +123,7 @@ class Input:
         if self.source is not None:
             self.source.passed(time)
         cursor.passed(time)
+        cursor.heed_alarm()
         session.polls.pop(self._name, None)
         self.wants_building = self.builds_ahead
         return cursor.receipt

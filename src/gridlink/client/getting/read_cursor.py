@@ -60,6 +60,7 @@ class ReadCursor:
         """The call of this attachment that tells the holders of `next`."""
         self.noted_in: RankSegment | None = None
         """The segment whose note of the last read does that instead."""
+        self._noted = m.Noted(name, 0)
         self.receipt: ReadReceipt = [0], 0, 0
         self._unseen = False
         """Whether the holders cannot see that receipt, and have yet to be told of it."""
@@ -156,13 +157,19 @@ class ReadCursor:
     def passed(self, time: int) -> None:
         """Far hears of it now, as the model may compute for hours while near is lost."""
         session, segment = self._session, self._session.segment
-        self.next = unread = time + self._every
+        self.next = time + self._every
         self.carrier, self.is_initial = None, False
         if segment is None or session.is_synced or session.has_aborted:
             self.noted_in, session.has_aborted = None, False
             return self.send()
-        self.noted_in = segment
-        session.tell_noted(m.Noted(self._name, time), unread >= segment.words[self.word + ALARM])
+        self.noted_in, self._noted.time = segment, time
+        session.tell_noted(self._noted)
+
+    def heed_alarm(self) -> None:
+        """Near hears of the last note only if it has asked to, and once nothing is pinned."""
+        segment, holders = self.noted_in, self._session.holders
+        if segment and holders and (self.next or 0) >= segment.words[self.word + ALARM]:
+            holders[0].send(self._noted)
 
     def passed_initial(self, receipt: ReadReceipt) -> None:
         if self.is_initial:  # A merge's get that failed may have taken this part further.
