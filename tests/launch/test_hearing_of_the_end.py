@@ -15,21 +15,28 @@ from tests.harness import PATIENCE, cli, results, wait_until
 from tests.launch.runs import coupled, free_seeds, start_machine
 
 _SLOW_START = """
-import atexit, os, sys, time
+import atexit, os, signal, sys, time
 
 while "gridlink.launch.broker_config" in sys.orig_argv and (
     os.path.exists({!r}) or os.path.exists(sys.orig_argv[-2] + ".slow-start")
 ):
     time.sleep(0.1)
 
-@atexit.register
 def outlast_the_seeds():
     "As a thread that is stuck in a write does, until the supervisor has made up its mind."
-    if "gridlink.launch.broker_config" in sys.orig_argv:
-        if os.path.exists(sys.orig_argv[-2] + ".slow-exit"):
-            import signal
-            signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
-            time.sleep(1000)
+    while os.path.exists(sys.orig_argv[-2] + ".slow-exit") and signal.SIGTERM not in received:
+        time.sleep(0.1)
+
+def set_noting_handler(number, handler, set_handler=signal.signal):
+    "The one SIGTERM may come before the broker begins to exit."
+    def note(number, frame):
+        received.add(number)
+        handler(number, frame)
+    return set_handler(number, note if callable(handler) else handler)
+
+if "gridlink.launch.broker_config" in sys.orig_argv:
+    received, signal.signal = set(), set_noting_handler
+    atexit.register(outlast_the_seeds)
 """
 
 
