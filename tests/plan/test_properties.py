@@ -169,7 +169,7 @@ def test_a_rank_needs_exactly_the_producers_under_its_cells(case, split):
 @settings(deadline=None, max_examples=60)
 @given(
     st.integers(0, 2**32),
-    st.sampled_from(["conservative", "conservative2", "bilinear", "nearest"]),
+    st.sampled_from(["conservative", "conservative2", "bilinear", "patch", "nearest"]),
     st.sampled_from([{}, {"fill": "nearest"}, {"strays": "nearest"}]),
     splits(),
 )

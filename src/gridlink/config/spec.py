@@ -11,10 +11,18 @@ from msgspec.structs import force_setattr
 
 from gridlink.config.times.periods import Duration, Interval, Period, round_up
 
-METHODS = "conservative", "conservative2", "bilinear", "nearest", "distance(4)", "gaussian(4, 1)"
+METHODS = (
+    "conservative",
+    "conservative2",
+    "bilinear",
+    "patch",
+    "nearest",
+    "distance(4)",
+    "gaussian(4, 1)",
+)
 """With their default numbers. Those are part of a method's name."""
 METHOD_PATTERN = (
-    r"^(?:conservative2?|bilinear|nearest|distance\([1-9][0-9]?\)"
+    r"^(?:conservative2?|bilinear|patch|nearest|distance\([1-9][0-9]?\)"
     r"|gaussian\([1-9][0-9]?, (?![0.]+\))[0-9]{1,3}(?:\.[0-9]{1,4})?\))\Z"
 )
 

@@ -57,7 +57,7 @@ class FieldGroup:
     @property
     def staged(self) -> bool:
         """Is there more to a cell than a weighted sum? Then only the consumer can finish it."""
-        own_values = self.vector or self.extensive or self.method == "conservative2"
+        own_values = self.vector or self.extensive or self.method in ("conservative2", "patch")
         return not self.budget and (own_values or self.budgeted_extreme)
 
     @property

@@ -48,6 +48,7 @@ class Router:
         self._span = len(sources) + len(rows) + len(self._witnesses) + 1
         self.counts = np.diff(rows.starts)
         has_negatives = sloped is not None or bool((rows.weights < 0).any())
+        has_negatives |= field_group.method == "patch"  # in some shard, and all must sum alike
         is_plain = rows.as_written and field_group.arithmetic.by_cell
         self._signed = has_negatives and not (field_group.budget or is_plain)
         self._staged = field_group.staged or self._signed or self._area_ratios is not None

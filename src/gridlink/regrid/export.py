@@ -24,6 +24,7 @@ from gridlink.regrid.weights import rounding_for, weights
 _TITLES = {
     "conservative": "Conservative remapping",
     "bilinear": "Bilinear remapping",
+    "patch": "Bilinear remapping",  # as ESMF names its own patch maps
     "nearest": "Nearest neighbor",
 }
 

@@ -9,7 +9,8 @@ from gridlink.config.spec import Method
 from gridlink.grids import edges
 from gridlink.grids.arrays import Bools, distinct, starts_of
 from gridlink.grids.cells import Cells
-from gridlink.regrid import bilinear, clipping, nearest, neighbours, second_order, separable
+from gridlink.regrid import clipping, nearest, neighbours, second_order, separable
+from gridlink.regrid.interpolation import bilinear, patch
 from gridlink.regrid.rows import Rows
 
 _SLIVER = 1e-3
@@ -65,6 +66,8 @@ def weights(
         )
         if method == "bilinear":
             rows = bilinear.interpolate(source, existing, rows)
+        elif method == "patch":
+            rows = patch.interpolate(source, existing, bilinear.interpolate(source, existing, rows))
         elif numbers := neighbourhood(method):
             rows = neighbours.interpolate(source, existing, *numbers)
         else:
@@ -131,4 +134,4 @@ def reach(method: Method, source_diameter: float, target_diameter: float) -> flo
         return source_diameter + target_diameter
     if numbers := neighbourhood(method):
         return (1 + math.sqrt(numbers[0])) * source_diameter + target_diameter
-    return 2 * source_diameter
+    return (3 if method == "patch" else 2) * source_diameter

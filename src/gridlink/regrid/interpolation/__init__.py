@@ -1,0 +1,1 @@
+"""Methods that take values at centres, and do not conserve."""
