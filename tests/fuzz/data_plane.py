@@ -22,6 +22,7 @@ from gridlink.plan.footprint import footprint, is_sound
 from gridlink.plan.packing import Packer, Unpacker, pack_together, rank_schedule
 from gridlink.plan.pieces import fold
 from gridlink.plan.registration_set import pack_registrations, unpack_registrations
+from gridlink.plan.rivers import surroundings
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from tests.fuzz.mutations import spoil_bytes, spoil_encoded
@@ -161,6 +162,7 @@ def _registration(dice, exchange, _put, _pieces):
     found = sometimes(footprint(producer, sources))
     is_sound(producer, [found])
     footprint(ComponentSpec(ranks=1, inputs={"in": coupling.input}), targets)
+    targets = surroundings.with_cells(coupling, targets, [])
     query = sometimes(planner.query(coupling, targets, {"s0": found})["s0"])
     planner.build(coupling, targets, {"s0": sometimes(planner.answer(coupling, query, sources))})
 

@@ -20,6 +20,7 @@ from gridlink.plan.packing import Packer, Unpacker, rank_schedule
 from gridlink.plan.pieces import PieceWriter, fold
 from gridlink.plan.registration import register
 from gridlink.plan.registration_set import unpack_registrations
+from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.splicing import splice
 
@@ -134,12 +135,23 @@ class Exchange:
         return decode(encode(offload.assemble(outlines), compact=True), ShardSchedule)
 
     def _draft(self, coupling, targets, near, ranks):
+        targets = self._surrounded(coupling, targets)
         cut = tiles.cut(coupling, targets, near, ranks)
         self.tiles += len(cut)
         if len(cut) == 1:
             return carried(self._plan_tile(coupling, targets, near))
         whole = splice([self._plan_tile(tiles.bundled(coupling), tile, near) for tile in cut])
         return decode(encode(whole, compact=True), ShardSchedule)
+
+    def _surrounded(self, coupling, targets):
+        if self.everything or coupling.input.strays == "drop":
+            return surroundings.among(coupling, targets, self.b.ranks)
+        shard = next(name for name, ranks in self.b.shards.items() if min(targets) in ranks)
+        sizes = diameters(coupling, self.a.footprints, self.b.footprints)
+        asked = surroundings.question(coupling, targets, sizes)
+        rivals = surroundings.rivals(coupling, shard, self.b.footprints)
+        cells = [carried(surroundings.answer(coupling, asked, self.b.shards[n])) for n in rivals]
+        return surroundings.with_cells(coupling, targets, cells)
 
     def _plan_tile(self, coupling, targets, near):
         queries = planner.query(coupling, targets, near)

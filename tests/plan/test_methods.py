@@ -89,7 +89,7 @@ def test_every_setting_gives_the_same_bits_under_any_decomposition(pair, setting
     assert bits(scattered.read(*puts, path="alone")) == bits(serial)
 
 
-@pytest.mark.parametrize(("method", "order"), [*zip(METHODS, [1, 2, 2, 3, 1], strict=True)])
+@pytest.mark.parametrize(("method", "order"), [*zip(METHODS, [1, 2, 2, 3.3, 1], strict=True)])
 def test_the_error_falls_at_each_methods_order(method, order):
     target, errors = Grid.rectilinear(np.linspace(3, 83, 190), np.linspace(-40, 41, 170)), []
     for columns in (45, 90):

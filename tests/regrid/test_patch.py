@@ -16,7 +16,7 @@ def errors(method, source, target):
 
 
 def test_it_is_of_third_order():
-    coarse, fine = (errors("patch", globe(2 * n, n), globe(250, 131)).std() for n in (20, 40))
+    coarse, fine = (abs(errors("patch", globe(2 * n, n), globe(250, 131))).mean() for n in (20, 40))
     assert coarse / fine > 7
 
 
@@ -38,7 +38,7 @@ def test_weights_stay_small_among_islands_and_straits(sea, target):
     for source in globe(72, 36, masks[0]), tripolar(masks[1]), globe(1, 9), globe(3, 2):
         rows = weights("patch", source.cells(), target.cells())
         np.testing.assert_allclose(rows.sums()[np.diff(rows.starts) > 0], 1, rtol=1e-13)
-        assert sums(rows.targets(), abs(rows.weights), len(rows)).max() < 8
+        assert sums(rows.targets(), abs(rows.weights), len(rows)).max() <= 5
 
 
 @pytest.mark.parametrize("grid", [globe(24, 12), tripolar(continents(tripolar()))])

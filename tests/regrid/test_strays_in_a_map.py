@@ -1,4 +1,4 @@
-"""A grid that cannot take `strays` as it runs is given a map that has them."""
+"""A map with strays gives what the input's own key does."""
 
 import numpy as np
 import pytest
@@ -9,9 +9,7 @@ from tests.harness import cli
 from tests.runs.meanings import run_file
 
 
-def test_the_advised_map_keeps_a_rivers_sum_on_ranks_that_give_their_own_corners(
-    start_run, tmp_path
-):
+def test_a_map_keeps_a_rivers_sum_on_ranks_that_give_their_own_corners(start_run, tmp_path):
     source, target = shapes.regular(12), shapes.with_land(shapes.rotated(8))
     files = [shapes.save(grid, tmp_path / f"{n}.nc") for n, grid in enumerate((source, target))]
     maps = {"all": [], "near": ["--strays-within", "100km"]}
@@ -26,10 +24,14 @@ def test_the_advised_map_keeps_a_rivers_sum_on_ranks_that_give_their_own_corners
     cells = np.arange(target.size)
     corners = (each.reshape(target.size, -1) for each in (target.lon, target.lat))
     own = gridlink.Grid.polygons(*corners, target.mask.ravel(), cells=cells, shape=target.shape)
-    with pytest.raises(gridlink.ConfigError, match=r"gridlink weights .* --strays nearest"):
-        run.join("c", grid=own, cells=cells)
     where = {"grid": dict.fromkeys(maps, own), "cells": dict.fromkeys(maps, cells)}
-    with run.join("a", grid=source) as a, run.join("b", **where) as b:
+    with (
+        run.join("a", grid=source) as a,
+        run.join("b", **where) as b,
+        run.join("c", grid=own, cells=cells) as c,
+    ):
         a.put("out", 0, {"q": np.ones(source.shape)})
-        assert b.get("all", 0)["q"].sum() == pytest.approx(source.size, rel=1e-12)
+        mapped = b.get("all", 0)["q"]
+        np.testing.assert_allclose(c.get("in", 0)["q"].filled(0), mapped.filled(0), rtol=1e-12)
+        assert mapped.sum() == pytest.approx(source.size, rel=1e-12)
         assert b.get("near", 0)["q"].sum() < 0.95 * source.size

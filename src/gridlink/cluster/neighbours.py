@@ -30,7 +30,8 @@ class Neighbours:
             senders = producers.names if anywhere else producers.under(consumers.cover(shard))
             compares = closes_seam(coupling) or coupling.input.conserves
             beside = consumers.under(consumers.cover(shard)) if compares else []
-            fellows = consumers.names if coupling.input.budget else beside
+            needs_all = coupling.input.budget or coupling.input.strays != "drop"
+            fellows = consumers.names if needs_all else beside
             found += [(coupling.consumer, [shard, *fellows]), (coupling.producer, senders)]
         return found
 

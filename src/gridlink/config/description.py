@@ -99,6 +99,7 @@ def _input(coupling: Coupling) -> Iterator[str]:
         f"normalize {spec.normalize}",
         f"fill {spec.fill}" * (spec.fill != "none"),
         f"strays {spec.strays}{within}" * (spec.strays != "drop"),
+        f"spread {spec.spread / 1000:g}km" if spec.spread else "",
         f"areas {spec.areas}" * (spec.areas != "geometry"),
         ("budget" + f" over {spec.budget}" * (spec.budget is not True)) * bool(spec.budget),
         f"initial {spec.initial}" * bool(spec.initial),

@@ -37,7 +37,7 @@ from gridlink.errors import ConfigError
 
 _SOURCE = ("producer", "output", "reduce", "grid")
 _MARKS = dict.fromkeys(("first_read", "versions", "original", "windows", "seams"), UNSET)
-OF_ALL_FIELDS = ("normalize", "weights", "strays", "strays_within", "areas")
+OF_ALL_FIELDS = ("normalize", "weights", "strays", "strays_within", "spread", "areas")
 _NEW_NAME = "Add it under a new name, or begin a new run with run.begin."
 
 
@@ -230,7 +230,7 @@ def needs_more(old: InputSpec, new: InputSpec) -> bool:
 
     An edit of the fields does not, since those steps keep the old ones. A merge's `fill` is apart.
     """
-    keys = ["weights", "strays", "strays_within"] + ["budget"] * bool(new.budget)
+    keys = ["weights", "strays", "strays_within", "spread"] + ["budget"] * bool(new.budget)
     keys += ["fill"] * (new.merge_begins is not UNSET)
     return any(getattr(old, key) != getattr(new, key) for key in keys)
 

@@ -1,5 +1,6 @@
 """Reads the fields of an input: where each comes from, and in which units it is wanted."""
 
+from contextlib import suppress
 from typing import Literal, get_args
 
 from msgspec import UNSET, UnsetType
@@ -9,7 +10,16 @@ from gridlink.config.derived import derived_field
 from gridlink.config.document import Table, as_text
 from gridlink.config.expressions import parse
 from gridlink.config.quantities import method_named
-from gridlink.config.spec import Between, Conversion, FieldSpec, Fill, Method, OutputSpec, ReadField
+from gridlink.config.spec import (
+    EARTH_RADIUS,
+    Between,
+    Conversion,
+    FieldSpec,
+    Fill,
+    Method,
+    OutputSpec,
+    ReadField,
+)
 from gridlink.config.units import conversion, same_units
 from gridlink.util.wording import shown, suggestion
 
@@ -128,6 +138,10 @@ def _conversion(table: Table, puts: str, spec: FieldSpec) -> Conversion | UnsetT
         table.fail("units", f"{puts} and gives no units to check these against. Add them.")
     if not wanted or same_units(wanted, spec.units):
         return UNSET
+    if spec.extensive:
+        with suppress(ValueError):
+            factor, _ = conversion(f"({spec.units}) m-2", wanted)
+            return Conversion(wanted, factor / EARTH_RADIUS**2, 0.0, per_area=True)
     try:
         factor, offset = conversion(spec.units, wanted)
     except ValueError as reason:

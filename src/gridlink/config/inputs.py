@@ -4,7 +4,6 @@ from collections.abc import Iterator, Mapping
 from typing import get_args
 
 from msgspec import UNSET
-from msgspec.structs import astuple
 
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.document import Table, as_name
@@ -43,7 +42,7 @@ def read_input(
     table.allow(
         *("from", "fields", "every", "lag", "reduce", "method", "normalize", "max_behind", "grid"),
         *("weights", "fill", "strays", "areas", "vectors", "budget", "initial", "delivery"),
-        *("strays_within", "conserve", "merge", "between"),
+        *("strays_within", "spread", "conserve", "merge", "between"),
     )
     producer, output_name = source_of(table, components)
     output = components[producer].outputs[output_name]
@@ -73,6 +72,7 @@ def read_input(
         initial=table.file("initial"),
         delivery=table.choice("delivery", ("auto", "direct", "bundled"), "auto"),
         strays_within=table.read("strays_within", distance, 0.0) or UNSET,
+        spread=table.read("spread", distance, 0.0) or UNSET,
     )
     if isinstance(spec.lag, Months) and not isinstance(spec.read_every or spec.every, Months):
         table.fail(
@@ -129,6 +129,8 @@ def _refuse_clashes(table: Table, spec: InputSpec, output: OutputSpec) -> None:
                 "vectors" if spec.vectors else "fields",
                 f'"{x}" and "{y}" are one vector, so they must have the same method and weight_by.',
             )
+        if fields[x].per_area != fields[y].per_area:
+            table.fail("fields", f'"{x}" and "{y}" are one vector, so both or neither are fluxes.')
         if not are_filled_alike(spec, (x, y)):
             table.fail("fields", f'"{x}" and "{y}" are one vector, so they must be filled alike.')
     if spec.read_every and spec.reduce != "instant":
@@ -143,8 +145,16 @@ def _refuse_clashes(table: Table, spec: InputSpec, output: OutputSpec) -> None:
             "nothing is sent between two puts. Ask for the budget in a second input, at the "
             "output's period.",
         )
-    if spec.strays_within and spec.strays == "drop":
-        table.fail("strays_within", 'needs strays = "nearest".')
+    for key in ("strays_within", "spread"):
+        if getattr(spec, key) and spec.strays == "drop":
+            table.fail(key, 'needs strays = "nearest".')
+    for name, field in fields.items() if spec.spread else ():
+        if field.method != "conservative":
+            table.fail(
+                "spread",
+                f'needs method = "conservative", which "{name}" has not. Read that field through '
+                "another input.",
+            )
     if spec.reduce in ("min", "max") and any(field.weight_by for field in fields.values()):
         table.fail("reduce", f"weight_by has no meaning for a {spec.reduce}. Remove one of them.")
     if spec.reduce in ("min", "max") and vectors:
@@ -225,7 +235,7 @@ def _refuse_offsets(table: Table, spec: InputSpec, output: OutputSpec) -> None:
         if not (field.conversion and field.conversion.offset):
             continue
         for setting in _adding_up(spec, output, field) + ["vectors"] * (name in components):
-            _, factor, offset = astuple(field.conversion)
+            factor, offset = field.conversion.factor, field.conversion.offset
             shifted = f"{field.source} {'-+'[offset > 0]} {abs(offset / factor):.15g}"
             expr = shifted if factor == 1 else f"({shifted}) * {factor:.15g}"
             table.table("fields").table(name).fail(

@@ -11,6 +11,9 @@ from msgspec.structs import force_setattr
 
 from gridlink.config.times.periods import Duration, Interval, Period, round_up
 
+EARTH_RADIUS = 6_371_000.0
+"""Metres."""
+
 METHODS = (
     "conservative",
     "conservative2",
@@ -95,6 +98,8 @@ class Conversion(Struct, frozen=True):
     units: str
     factor: float
     offset: float
+    per_area: bool | UnsetType = UNSET
+    """A total becomes a flux. The weights divide it by its cell's area, in steradians."""
 
 
 class ReadField(Struct, frozen=True, kw_only=True):
@@ -115,6 +120,10 @@ class ReadField(Struct, frozen=True, kw_only=True):
     conserve: Literal["scale", "add"] | UnsetType = UNSET
     """How it is corrected after the map, to keep its integral."""
     between: Between | UnsetType = UNSET
+
+    @property
+    def per_area(self) -> bool:
+        return bool(self.conversion and self.conversion.per_area)
 
     def sent(self, output: OutputSpec) -> FieldSpec:
         """The field before any conversion."""
@@ -163,6 +172,8 @@ class InputSpec(Struct, frozen=True, kw_only=True):
     """Pairs that a stored run gained. They are apart from `vectors`, which order stored totals."""
     strays_within: Annotated[float, Meta(gt=0)] | UnsetType = UNSET
     """Metres."""
+    spread: Annotated[float, Meta(gt=0)] | UnsetType = UNSET
+    """The metres within which each cell shares what it receives."""
     merge_begins: Duration | UnsetType = UNSET
     """For a part of a merged input: the first read that all the parts have."""
     merge_lag: Interval | UnsetType = UNSET

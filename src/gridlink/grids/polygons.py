@@ -11,8 +11,6 @@ from gridlink.grids.arrays import Bools, Floats, Ints, dot, unit
 from gridlink.grids.batches import in_batches
 from gridlink.grids.edges import SINGLE_PRECISION
 
-EARTH_RADIUS = 6_371_000.0
-"""Metres."""
 MAX_CORNERS = 64
 
 _FAULTS = {

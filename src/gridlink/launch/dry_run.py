@@ -15,6 +15,7 @@ from gridlink.grids.grid import Grid
 from gridlink.plan import planner
 from gridlink.plan.footprint import diameters, footprint, may_need
 from gridlink.plan.registration import Registration, grid_label, register
+from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.summary import storage_advice, summarize, worst_disk
 from gridlink.wire.plan_report import PlanReport
@@ -82,7 +83,10 @@ def _unnamed_grids(spec: ComponentSpec) -> list[str]:
 def _schedules(coupling: Coupling, components: Mapping[str, _Component]) -> Iterator[ShardSchedule]:
     producer, consumer = components[coupling.producer], components[coupling.consumer]
     sizes = diameters(coupling, producer.footprints, consumer.footprints)
-    for shard, targets in consumer.shards.items():
+    everyone = {rank: each for ranks in consumer.shards.values() for rank, each in ranks.items()}
+    everyone = dict(surroundings.with_cells(coupling, everyone, []))
+    for shard, ranks in consumer.shards.items():
+        targets = {rank: everyone[rank] for rank in ranks}
         near = {
             name: theirs
             for name, theirs in producer.footprints.items()

@@ -1,6 +1,5 @@
 """How a consumer shard learns of the source cells that it may need, and of little else."""
 
-import math
 from collections.abc import Collection, Mapping
 from typing import Annotated
 
@@ -8,11 +7,13 @@ import numpy as np
 from msgspec import Meta, Struct, structs
 
 from gridlink.config.coupling import Coupling
-from gridlink.grids import cover, polygons
-from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids import cover
+from gridlink.grids.arrays import Bools, Ints
 from gridlink.grids.cells import Cells
 from gridlink.plan.footprint import COARSE, Footprint, Patch, expand, two_owners
 from gridlink.plan.registration import LocalCells, Registration, squeeze
+from gridlink.plan.rivers import catchment
+from gridlink.plan.rivers.surroundings import spread_degrees
 from gridlink.regrid.sparse_operator import Index
 from gridlink.regrid.weights import reach
 
@@ -23,7 +24,6 @@ MOST_FOR_A_BUDGET = 300_000
 """Source cells that its shard may ask for. Of more, the producers plan their own totals."""
 
 _FINEST = 360
-_BIN_ACROSS = math.hypot(180 / COARSE, 180 / COARSE) + 0.01
 
 
 class Query(Struct, frozen=True, eq=False):
@@ -110,14 +110,16 @@ def _needed(
     distance = max(reach(field.method, *across) for field in read.fields.values())
     sources = np.logical_or.reduce(list(offered.values()))
     if read.fills_nearest:
-        farthest = _distances(cells.cover(COARSE), sources).max()
-        distance = max(distance, farthest + _BIN_ACROSS + across[0])
+        farthest = catchment.distances(cells.cover(COARSE), sources).max()
+        distance = max(distance, farthest + catchment.across(COARSE) + across[0])
     rows = COARSE
-    while rows < _FINEST and 180 / rows > max(across[0], distance) and read.strays == "drop":
+    while rows < _FINEST and 180 / rows > max(across[0], distance):
         rows *= 2
     bins = cells.cover(rows, min(distance, 180))
-    if read.strays == "nearest":
-        bins |= _catchment(sources, cells, shares[0].whole_grid(), across[0])
+    if read.strays == "nearest" and (around := shares[0].around):
+        if spread := spread_degrees(coupling):
+            bins = cells.cover(rows, min(distance + spread + around.diameter(), 180))
+        bins |= catchment.catchment(sources, cells, around, spread, rows)
     coarse = bins.reshape(COARSE, rows // COARSE, 2 * COARSE, -1).any(axis=(1, 3))
     near = [shard for shard, theirs in offered.items() if (theirs & coarse).any()]
     return _put_to(patches if read.weights or of_all else near, Query(rows, squeeze(bins), linked))
@@ -141,27 +143,6 @@ def around_own(
 def _put_to(shards: Collection[str], query: Query) -> dict[str, Query]:
     first, others = min(shards, default=""), structs.replace(query, edges=False)
     return {shard: query if shard == first else others for shard in shards}
-
-
-def _distances(bins: Bools, others: Bools) -> Floats:
-    """In degrees, from the middle of each true bin to that of the nearest true one of `others`."""
-
-    def middles(chosen: Bools) -> Floats:
-        lat, lon = (np.array(np.nonzero(chosen)) + 0.5) * (180 / COARSE)
-        return polygons.vectors(lon, lat - 90)
-
-    there = middles(others).T
-    nearest = [(part @ there).max(axis=1) for part in np.array_split(middles(bins), 16)]
-    return np.asarray(np.degrees(np.arccos(np.clip(np.concatenate(nearest), -1, 1))))
-
-
-def _catchment(sources: Bools, own: Cells, whole: Cells, source_diameter: float) -> Bools:
-    """The bins of source cells whose nearest target cell may be one of `own`."""
-    slack = 2 * _BIN_ACROSS + whole.diameter() + 2 * source_diameter
-    nearest = _distances(sources, cover.paint(whole.boxes(), COARSE))
-    bins = np.zeros_like(sources)
-    bins[sources] = _distances(sources, own.cover(COARSE)) <= nearest + slack
-    return bins
 
 
 class CellIndex:

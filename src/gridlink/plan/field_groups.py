@@ -43,6 +43,8 @@ class FieldGroup:
     """Does a cell that no source covers take its nearest one's value?"""
     conserved: bool
     """Are its fields corrected after the map, to keep their integrals?"""
+    per_area: bool
+    """Do its totals arrive as fluxes?"""
     fields: dict[str, FieldSpec]
     """By the consumer's names, in the order of their planes."""
     preparation: Preparation | None
@@ -130,6 +132,7 @@ class _Kind(NamedTuple):
     extensive: bool
     filled: bool
     conserved: bool
+    per_area: bool
 
 
 class _Sorter:
@@ -201,7 +204,8 @@ class _Sorter:
             filled = finely and not shared and self._read.fill_of(name) == "nearest"
             weighted = bool(fields[name].weight_by)
             conserved = finely and bool(self._read.conserve_of(name))
-            kind = _Kind(method, weighted, name in components, shared, filled, conserved)
+            per_area = finely and fields[name].per_area
+            kind = _Kind(method, weighted, name in components, shared, filled, conserved, per_area)
             groups.setdefault(kind, []).append(name)
         return groups
 

@@ -115,7 +115,7 @@ def _demands(
     fellows: Mapping[int, Registration],
     diameters: tuple[float, float],
 ) -> list[_Demand]:
-    known: dict[tuple[Method, bool, bool, bool], Weighting] = {}
+    known: dict[tuple[Method, bool, bool, bool, bool], Weighting] = {}
     demands, ring, share = [], target, shares[min(shares)]
     if closes_seam(coupling):
         others = (each.grids[coupling.input.grid] for each in fellows.values())
@@ -136,7 +136,13 @@ def _demands(
             )
             continue
         by_map_and_cover = field_group.weighted and bool(coupling.input.weights)
-        kind = field_group.method, field_group.extensive, field_group.filled, by_map_and_cover
+        kind = (
+            field_group.method,
+            field_group.extensive,
+            field_group.per_area,
+            field_group.filled,
+            by_map_and_cover,
+        )
         try:
             if kind not in known:
                 known[kind] = weigh(coupling, field_group)

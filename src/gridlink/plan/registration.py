@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
-from msgspec import UNSET, Struct, UnsetType, structs
+from msgspec import UNSET, Struct, UnsetType, field, structs
 from numpy.typing import ArrayLike
 
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec
@@ -18,7 +18,6 @@ from gridlink.plan.codec import inflate
 from gridlink.regrid.blocks import BYTE, Buffer
 from gridlink.regrid.sparse_operator import Index
 
-MOST_POLYGONS_FOR_STRAYS = 300_000
 SEAM = "/seam"
 _CHUNK = 1 << 11
 
@@ -58,9 +57,9 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
     expected: Tally | None = None
     """Of all unmasked cells. Only the owner of the first pays for this pass over the grid."""
     mask_bits: bytes = b""
-    """The whole grid's mask, compressed: with `expected`, or for `strays` if rectilinear."""
-    polygons: Cells | None = None
-    """For `strays` on any other grid: all its unmasked cells."""
+    """The whole grid's mask, compressed: with `expected`."""
+    around: Cells | None = field(default=None, name="polygons")
+    """While `strays` are planned: the cells that `plan.rivers.surroundings` has found."""
     repeats: Bools | None = None
     """For a budget: which of `cells` are copies of earlier cells, whichever rank has those."""
 
@@ -81,27 +80,15 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
         return self.cells.index[self.piece_places]
 
     def as_given(self) -> "LocalCells":
-        """Without what `register` adds for the run file's outputs, strays and budgets."""
+        """Without what `register` adds for the run file's outputs and budgets."""
         return structs.replace(
-            self, first=None, expected=None, mask_bits=b"", polygons=None, repeats=None
+            self, first=None, expected=None, mask_bits=b"", around=None, repeats=None
         )
 
     def all_unmasked(self) -> Ints:
         most = math.prod(self.cells.shape) // 8 + 1
         bits = inflate(self.mask_bits, most)
         return np.flatnonzero(np.unpackbits(np.frombuffer(bits, BYTE)))
-
-    @property
-    def has_whole_grid(self) -> bool:
-        return self.polygons is not None or (bool(self.mask_bits) and self.cells.rectilinear)
-
-    def whole_grid(self) -> Cells:
-        """All unmasked cells, for a grid that takes strays."""
-        if self.polygons is not None:
-            return self.polygons
-        index = self.all_unmasked()
-        mask = np.ones(len(index), bool)
-        return structs.replace(self.cells, index=index, mask=mask, model_area=None, angle=None)
 
 
 class Registration(Struct, frozen=True, eq=False):
@@ -158,8 +145,6 @@ def register(
             grid, share = grids[name], _share(grids[name], cells.get(name), halo.get(name))
         if name in written:
             share = _as_source(share, grid)
-        if any(read.grid == name and read.strays != "drop" for read in spec.inputs.values()):
-            share = _taking_strays(share, grid)
         if any(read.grid == name and read.budget for read in spec.inputs.values()):
             share = _with_repeats(share, grid)
         shares[name] = share
@@ -249,15 +234,3 @@ def _with_repeats(share: LocalCells, grid: Grid) -> LocalCells:
         around = grid.cells()
     repeats = around.repeats()[np.searchsorted(around.index, share.cells.index)]
     return structs.replace(share, repeats=repeats)
-
-
-def _taking_strays(share: LocalCells, grid: Grid) -> LocalCells:
-    if grid.is_rectilinear:
-        return structs.replace(share, mask_bits=_deflate(grid.packed_mask()))
-    if share.partial or np.count_nonzero(grid.mask) > MOST_POLYGONS_FOR_STRAYS:
-        raise ConfigError(
-            'strays = "nearest" needs every rank to give the whole grid, which must be rectilinear '
-            f"or have at most {MOST_POLYGONS_FOR_STRAYS:,} unmasked cells. In its place, give the "
-            "input weights from `gridlink weights SOURCE.nc TARGET.nc --strays nearest`."
-        )
-    return structs.replace(share, polygons=grid.cells().unmasked())

@@ -19,7 +19,7 @@ from gridlink.regrid.alignment import closed
 from gridlink.regrid.nearest import closest
 from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.rows import Rows
-from gridlink.regrid.strays import with_entries, with_strays
+from gridlink.regrid.strays import spread_out, with_entries, with_strays
 from gridlink.regrid.weights import rounding_for, weights, whole_but_for_rounding
 
 _WHOLE = 5e-14
@@ -81,9 +81,13 @@ def weighting(
     moves_strays = method in CONSERVING and read.strays == "nearest"
     in_model_areas = method in CONSERVING and read.areas == "model" and not field_group.extensive
     if moves_strays:
-        within, grid = read.strays_within or np.inf, share.whole_grid()
-        grid = closed(grid, grid) if field_group.extensive and not read.weights else grid
-        rows = with_strays(rows, source.counted(), target, grid, within, rounding)
+        within, grid = read.strays_within or np.inf, share.around
+        assert grid is not None
+        grid = closed(grid, grid) if field_group.extensive else grid
+        if read.spread:
+            rows = spread_out(source.counted(), target, grid, within, read.spread, rounding)
+        else:
+            rows = with_strays(rows, source.counted(), target, grid, within, rounding)
     if in_model_areas:
         rows = _in_model_areas(rows, source, target)
     cover = rows.sums()
@@ -94,6 +98,8 @@ def weighting(
             rows = _at_most_whole(coupling, field_group, rows, rounded)
     if field_group.extensive:
         ratios = _area_ratios(areas_file, rows, source, target)
+        if field_group.per_area:
+            ratios /= target.area_by(read.areas)[rows.targets()]
     if field_group.filled and len(source):
         bare = np.flatnonzero((np.diff(rows.starts) == 0) & target.mask)
         nearest, degrees = closest(target.take(bare), source)

@@ -104,6 +104,7 @@ def _opening(run: RunSpec, target: Target, plain: Grid | None) -> bytes:
     source = " and ".join(f"{each.producer}.{each.input.output}" for each in parts)
     specs = coupling.fields
     totals = sum(bool(spec.extensive) for spec in specs.values())
+    totals -= sum(read.per_area for read in coupling.input.fields.values())
     shortened = 4 * totals * (coupling.input.reduce == "mean")  # by "area: sum", in words of 4
     file = netCDF4.Dataset("opening", "w", format="NETCDF3_64BIT_OFFSET", memory=1)
     try:
@@ -202,10 +203,10 @@ def _define_field(
         )
     variable = file.createVariable(name, spec.dtype, ("time", *dimensions), fill_value=FILL)
     over_area = " area: mean" if read.method.startswith("conservative") else ""
-    if spec.extensive:
+    if spec.extensive and not read.per_area:
         over_area = " area: sum"
     attributes = {
-        "standard_name": spec.standard_name,
+        "standard_name": "" if read.per_area else spec.standard_name,
         "long_name": spec.long_name or name,
         "units": read.conversion.units if read.conversion else spec.units,
         "comment": read.source if read.derived else "",

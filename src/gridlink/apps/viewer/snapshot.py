@@ -51,7 +51,10 @@ def snapshot_of(run: RunSpec, coupling: Coupling, frame: Frame, area: Floats) ->
         missing = np.atleast_2d(np.ma.getmaskarray(array))
         fraction = np.atleast_2d(frame.fraction(name))
         total = spec.fields[name].sent(coupling.output).extensive is True
-        figures = figures_of(values, missing, fraction, share, "total" if total else spec.normalize)
+        by = "total" if total else spec.normalize
+        figures = figures_of(
+            values, missing, fraction, share, "cell" if spec.fields[name].per_area else by
+        )
         pictures[name] = Picture(values, np.packbits(missing, axis=1), figures)
     first, last = frame.window
     label = time_label(run, last)

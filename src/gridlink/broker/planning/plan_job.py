@@ -13,12 +13,14 @@ from msgspec.structs import replace
 
 from gridlink.broker.context import ShardEndpoint
 from gridlink.broker.epoch import ShardEpoch
-from gridlink.broker.planning.registry import Ranks, Registry, as_failure
+from gridlink.broker.planning.registry import AROUND, Ranks, Registry, as_failure
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
+from gridlink.grids.cells import Cells
 from gridlink.plan import codec, offload, planner, repeats, tiles
 from gridlink.plan.registration import seam_suffix
 from gridlink.plan.registration_set import unpack_registrations
+from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import Change, ShardSchedule
 from gridlink.plan.splicing import splice
 from gridlink.plan.succession import change
@@ -96,7 +98,16 @@ class PlanJob:
         workers = [] if request.seam else offload.eligible(request.reader, readers, senders)
         consumers = dict(epoch.view.footprints[coupling.consumer])
 
-        def divide(targets: Ranks) -> Callable[[], None]:
+        def survey(targets: Ranks) -> Callable[[], None]:
+            if rivals := surroundings.rivals(coupling, request.reader, consumers):
+                question = Body.of(surroundings.question(coupling, targets, self._diameters))
+                return partial(
+                    self._ask_around, dict.fromkeys(rivals, question), partial(divide, targets)
+                )
+            return divide(targets, [])
+
+        def divide(targets: Ranks, around: list[Cells]) -> Callable[[], None]:
+            targets = dict(surroundings.with_cells(coupling, targets, around))
             rank = targets[min(targets)]
             if near := repeats.may_hold_originals(coupling, request.reader, consumers, rank):
                 return partial(self._ask_for_cells, targets, dict.fromkeys(near))
@@ -104,11 +115,12 @@ class PlanJob:
                 return partial(self._offload, assignments)
             return partial(self._begin, tiles.cut(coupling, targets, producers, ranks))
 
-        registry.compute(coupling.consumer, divide, lambda go_on: go_on(), failed)
+        registry.compute(coupling.consumer, survey, lambda go_on: go_on(), failed)
 
     @property
     def unanswered(self) -> list[str]:
-        scatter = self._registry.queries.get(self._request.topic)
+        queries, topic = self._registry.queries, self._request.topic
+        scatter = queries.get(topic + AROUND) or queries.get(topic)
         return list(scatter.unanswered) if scatter else []
 
     def review(self) -> None:
@@ -122,6 +134,18 @@ class PlanJob:
                 endpoint[0].send(
                     m.StoreSchedule(epoch.shard, epoch.number, self._request.name), self._schedule
                 )
+
+    def _ask_around(
+        self, questions: dict[str, Body], divide: Callable[[list[Cells]], Callable[[], None]]
+    ) -> None:
+        topic = self._request.topic + AROUND
+
+        def answered(answers: dict[str, Buffer]) -> None:
+            self._registry.queries.pop(topic, None)
+            cells = (codec.decode(answer, Cells) for answer in answers.values())
+            self._work(lambda: divide(list(cells)), lambda go_on: go_on())
+
+        self._registry.scatter(topic, m.QueryCells, questions, answered, self._failed)
 
     def _ask_for_cells(self, targets: Ranks, shards: dict[str, None]) -> None:
         """An input with a budget or a total is one tile, whose repeats and seam must be known."""

@@ -19,6 +19,7 @@ from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.footprint import Footprint, find_fault, footprint
 from gridlink.plan.registration import SEAM, Registration
 from gridlink.plan.registration_set import pack_registrations, unpack_registrations
+from gridlink.plan.rivers import surroundings
 from gridlink.plan.vectors_and_totals import plan_name, stored_revisions
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -30,6 +31,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 Ranks = dict[int, Registration]
 _OWNERS = "/owners"
+AROUND = "/around"
 """After a component's name, the topic of a question of `halo_owners`."""
 
 
@@ -226,7 +228,8 @@ class Registry:
         coupling = self._view.couplings.get(query.coupling.partition("/")[0])
         component = query.coupling.removesuffix(_OWNERS)
         if coupling:  # With no query, a consumer's shard asks its fellows for their cells.
-            component = coupling.consumer if body is None else coupling.producer
+            of_fellows = body is None or query.coupling.endswith(AROUND)
+            component = coupling.consumer if of_fellows else coupling.producer
         if not self.whole(component):
             return self._early.append((peer, query, body))
 
@@ -240,6 +243,8 @@ class Registry:
             return self.compute(component, partial(_owners, body), done, failed)
         if coupling is None or body is None:
             return self.compute(component, _packed, done, failed)
+        if query.coupling.endswith(AROUND):
+            return self.compute(component, partial(_around, coupling, body), done, failed)
         grid, seam = coupling.output.grid, int(query.coupling.partition(SEAM)[2] or 0)
         place = component, coupling.key if seam else grid, seam
         if place not in self._cell_servers:
@@ -313,6 +318,10 @@ def as_failure(error: Exception, component: str) -> Failure:
 
 def _packed(ranks: Ranks) -> Body:
     return Body.of(pack_registrations(ranks))
+
+
+def _around(coupling: Coupling, question: Body, ranks: Ranks) -> Body:
+    return Body.of(codec.encode(surroundings.answer(coupling, bytes(question.data), ranks)))
 
 
 def _owners(question: Body, ranks: Ranks) -> Body:

@@ -40,13 +40,15 @@ def integrals(
     for name, kind in kinds.items():
         spec = coupling.input.fields[name].sent(coupling.output)
         shape = spec.levels or 1, len(areas)
-        if (shape, kind) != last:
+        alike = shape, kind, coupling.input.fields[name].per_area
+        if alike != last:
             share = fraction(name).reshape(shape)
             if by_cell or spec.extensive:  # A filled cell has no fraction, and received nothing.
                 share = np.sign(np.abs(share))
-            area = share * (np.sign(areas) if spec.extensive else areas)
+            is_total = spec.extensive and not coupling.input.fields[name].per_area
+            area = share * (np.sign(areas) if is_total else areas)
             counted = (area != 0) & ~fields[name].mask.reshape(shape)
-            amounts, last = np.zeros(shape), (shape, kind)
+            amounts, last = np.zeros(shape), alike
         values = np.asarray(fields[name]).reshape(shape)
         received[name] = np.multiply(values, area, out=amounts, where=counted).sum(axis=1)
     return received

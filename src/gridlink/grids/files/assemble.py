@@ -4,6 +4,7 @@ from typing import Any, Protocol, TypeVar
 
 import numpy as np
 
+from gridlink.config.spec import EARTH_RADIUS
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
@@ -11,7 +12,7 @@ from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat, Outline
 from gridlink.grids.files.units import all_on_sphere, on_sphere
-from gridlink.grids.polygons import EARTH_RADIUS, MAX_CORNERS
+from gridlink.grids.polygons import MAX_CORNERS
 
 _OTHER_UNITS = (1e6, 1e-4, (np.pi / 180 * EARTH_RADIUS) ** 2)
 """A square kilometre, centimetre and degree, in square metres."""

@@ -4,11 +4,11 @@ import re
 
 import numpy as np
 
+from gridlink.config.spec import EARTH_RADIUS
 from gridlink.grids.arrays import Bools, Floats
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat
-from gridlink.grids.polygons import EARTH_RADIUS
 from gridlink.grids.readings import replaceable
 
 _POLE_ROUNDING = 1e-3

@@ -20,6 +20,7 @@ from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.footprint import footprint
 from gridlink.plan.registration import SEAM, Registration
+from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.succession import needs_in
 from gridlink.plan.vectors_and_totals import lone_components, plan_name, undeclared
@@ -134,8 +135,6 @@ def _refusal(stored_run: StoredRun, coupling: Coupling) -> str:
     refusals: list[ConfigError] = []
     try:
         if _have_grid(sources, coupling.output.grid) and _have_grid(targets, read.grid):
-            if not all(each.grids[read.grid].has_whole_grid for each in targets.values()):
-                coupling = replace(coupling, input=replace(read, strays="drop"))
             next(planned(stored_run, coupling, sources, [targets], refusals))
     except ConfigError as error:
         return str(error)
@@ -174,7 +173,8 @@ def planned(
     largest = max((share.cells.diameter() for share in shares), default=0)
     sizes = producers["all"].diameter(coupling.output.grid), largest
     excused = [] if excused is None else excused
-    for targets in shards:
+    for ranks in shards:
+        targets = surroundings.among(coupling, ranks, fellows)
         queries = planner.query(coupling, targets, producers)
         cells = {name: index.answer(query) for name, query in queries.items()}
         yield planner.build(

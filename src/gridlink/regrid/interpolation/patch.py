@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from gridlink.grids import edges, polygons
-from gridlink.grids.arrays import Floats, Ints, dot, starts_of, sums
+from gridlink.grids.arrays import Floats, Ints, dot, sums
 from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
 from gridlink.regrid.adjacency import Vertices
@@ -22,16 +22,18 @@ if TYPE_CHECKING:
 _TERMS = 5
 _WIDEST = 90
 """A cell of more degrees across has no tangent plane to speak of, and stays level."""
-_FARTHEST = 2
+_FARTHEST = 1.5
 """No quadratic is followed for more cells than this, as towards a coarse target's centre inland."""
-_DETERMINED = 0.02
+_DETERMINED = 0.05
 """A fit with a smaller pivot has too few neighbours for some term, as at a coast or in a strait."""
-_DAMPING = 0.02
+_DAMPING = 0.05
 """What such a fit pays for the square of each doubtful term. It keeps the weights small."""
+_LOUDEST = 5
+"""A row that could amplify noise more than this stays bilinear."""
 
 
 def interpolate(source: Cells, target: Cells, blend: Rows) -> Rows:
-    """`blend` has the bilinear rows. Sparse products add in order of index, so on any split alike."""
+    """`blend` has the bilinear rows. Sparse products add in order of index, on any split."""
     from scipy.sparse import csr_array, vstack
 
     if not len(target):
@@ -65,12 +67,15 @@ def interpolate(source: Cells, target: Cells, blend: Rows) -> Rows:
         places *= (_FARTHEST / np.maximum(far, _FARTHEST))[:, None]
         is_rounding = (far < 1e-3) & (dot(apart, apart) <= np.radians(2 * edges.LAST_BIT) ** 2)
         places[is_rounding & np.repeat(counts == 1, counts)] = 0
-        values = np.vstack([np.ones(len(far)), _terms(places)]) * blend.weights[entries]
         column = patch[entries, None] * (_TERMS + 1) + np.arange(_TERMS + 1)
-        table = values.T.ravel(), column.ravel(), (starts - starts[0]) * (_TERMS + 1)
-        product = csr_array(table, (len(counts), fits.shape[0])) @ fits
-        product.sort_indices()
-        return product
+        while True:
+            values = np.vstack([np.ones(len(far)), _terms(places)]) * blend.weights[entries]
+            table = values.T.ravel(), column.ravel(), (starts - starts[0]) * (_TERMS + 1)
+            product = csr_array(table, (len(counts), fits.shape[0])) @ fits
+            product.sort_indices()
+            if not (is_loud := abs(product) @ np.ones(len(source)) > _LOUDEST).any():
+                return product
+            places[np.repeat(is_loud, counts)] = 0
 
     rows = vstack(in_batches(evaluate, len(target)), format="csr")
     return Rows(rows.indptr.astype(np.int64), source.index[rows.indices], rows.data)

@@ -1,10 +1,10 @@
 """MPAS meshes. The cells are the Voronoi polygons."""
 
+from gridlink.config.spec import EARTH_RADIUS
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import Outline, connect, leading_slots, per_cell, table_shape
 from gridlink.grids.files.units import read_degrees
-from gridlink.grids.polygons import EARTH_RADIUS
 
 OPTIONS = ()
 

@@ -19,6 +19,7 @@ from gridlink.plan import planner, tiles
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.registration import as_owned
 from gridlink.plan.repeats import closes_seam
+from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.succession import change, moves_edges, needs_in
 from gridlink.wire.folder import RunFolder
@@ -147,13 +148,15 @@ def _plan_like(
 ) -> ShardSchedule:
     """As the shard's broker would, so that it can be compared with the `old` one."""
     states, cells = stored_run.states, {}
-    targets = stored_run.registrations(states[shard].members[coupling.consumer])
+    ranks = stored_run.registrations(states[shard].members[coupling.consumer])
+    needs_fellows = closes_seam(coupling) or coupling.input.strays != "drop"
+    fellows = last_ranks(stored_run, coupling.consumer) if needs_fellows else {}
+    targets = surroundings.among(coupling, ranks, fellows or ranks)
     producers = stored_run.view.producers_for(coupling, shard)
     for name, query in planner.query(coupling, targets, producers).items():
         sources = stored_run.registrations(states[name].members[coupling.producer])
         cells[name] = CellIndex(coupling.output.grid, sources).answer(query)
     coupling = coupling if old and old.direct else tiles.bundled(coupling)
-    fellows = last_ranks(stored_run, coupling.consumer) if closes_seam(coupling) else {}
     sizes = stored_run.view.diameters(coupling)
     return planner.build(coupling, targets, cells, excused=[], fellows=fellows, diameters=sizes)
 

@@ -1,0 +1,1 @@
+"""Planning for `strays` and `spread`, which move flux between the cells of different shards."""
