@@ -22,8 +22,7 @@ def test_edits_turn_a_total_into_a_flux_then_spread_it_then_turn_it_back(story):
         with run.link("ocean") as ocean, run.link("air", grid=sea) as air:
             ocean.put("out", t, {"bergs": np.ones(GRID.shape)})
             got.append(air.get("in", t, timeout=PATIENCE)["bergs"].compressed().copy())
-            ocean.checkpoint(t + 1)
-            air.checkpoint(t + 1)
+        run.down()
     np.testing.assert_allclose(got[1], got[0] / area * 86_400_000, rtol=1e-12)
     np.testing.assert_allclose(got[2], 24 / area.sum() * 86_400_000, rtol=1e-12)
     np.testing.assert_allclose(got[3], 24 * area / area.sum(), rtol=1e-12)
