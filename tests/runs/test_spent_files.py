@@ -28,3 +28,28 @@ def test_many_tiny_files_do_not_wait_for_the_next_snapshot(tmp_path):
     store.shed(ShardState(1))
     settle()
     assert len(disk.files()["b0"]) == 1
+
+
+def test_files_that_are_spent_without_a_release_go_within_ten_seconds(tmp_path):
+    def shed(now):
+        env.now = lambda: now
+        store.shed(state)
+        while timers:
+            timers.pop()()
+        return len(disk.files()["b0"])
+
+    timers, disk, memory = [], FolderDisk(tmp_path), MemoryBudget(1 << 30)
+    env = SimpleNamespace(
+        now=float,
+        later=lambda _, action: timers.append(action),
+        work=lambda _, job, done, failed: done(job()),
+    )
+    store, state = ShardStore(env, disk, memory, "b0", {}), ShardState(1)
+    for number in range(11):
+        blob = state.schedules[str(number)] = Blob.of(memory, Body.of(bytes([number])))
+        store.spill([blob], lambda: None)
+        shed(0.0)
+    assert shed(1.0) == 11
+    state.schedules.clear()
+    assert shed(2.0) == 11
+    assert shed(11.0) == 1

@@ -37,6 +37,8 @@ _LONGEST_FAILING = 24.0
 _MOST_SPENT_FILES = 7
 _BLOBS_A_SECOND = 1000
 """The pace at which a shard is searched for files that are spent."""
+_WITHOUT_RELEASE = 10.0
+"""Seconds between searches while no floor rises. Folds, too, may leave a file spent."""
 
 
 class Unreadable(Exception):
@@ -104,7 +106,8 @@ class ShardStore:
         self._waiting: list[Callable[[], None]] = []
         self._busy = self._erased = self._checking = self._full = False
         self._began, self._took, self._must_vouch = (0.0, 0), 0.0, False
-        self._count_files_at = 0.0
+        self._count_files_at = self._searched_at = self._search_gap = 0.0
+        self._searched_for: object = None
         self._timer = Timer(env, self._write)
 
     @property
@@ -256,13 +259,18 @@ class ShardStore:
     def shed(self, state: ShardState) -> None:
         """Give back the files of a backlog that has been read, which no later write may do."""
         large = len(self._files) > _MOST_SPENT_FILES or self.size > self._memory.budget
-        if large and not self.busy and self._env.now() >= self._count_files_at:
+        if not large or self.busy or (now := self._env.now()) < self._count_files_at:
+            return
+        causes = self._number, state.floors()
+        if causes != self._searched_for or now >= self._searched_at + _WITHOUT_RELEASE:
             blobs = freeze(state)[1]
-            self._count_files_at = self._env.now() + len(blobs) / _BLOBS_A_SECOND
+            self._searched_for, self._searched_at = causes, now
+            self._search_gap = len(blobs) / _BLOBS_A_SECOND
             needed = {blob.place.file for blob in blobs if blob.place} | {self._end.file}
             spent = [size for number, size in self._files.items() if number not in needed]
             if sum(spent) > self._memory.budget or len(spent) > _MOST_SPENT_FILES:
                 self.save(state)
+        self._count_files_at = now + self._search_gap
 
     def reader(self, blob: Blob) -> Callable[[], Buffer]:
         """A job for any thread. It gives the bytes, or raises `Unreadable` or `ReadFailed`."""
