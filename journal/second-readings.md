@@ -230,3 +230,13 @@ A tester (a model) who had written none of these read each beside its old form. 
 | `test_a_shard_that_leaves_a_slow_holder_serves_while_its_backlog_is_copied` | The order is reversed on purpose, and the copy must now end. Like the old test, it checks only the order in the logs. `tests/runs/test_backlogs.py` checks that puts go on meanwhile |
 | `test_a_region_across_the_seam_has_the_sources_own_cells` | Changed on purpose, and as strict: all 15 cells are compared, and the mesh's land must be missing |
 | `test_vector_gained_in_a_window.py` | The same demands, of the function that now makes the gain |
+
+## Tests that raced, and fine polygons
+
+These were read, and their old forms were not run.
+
+| Test | Verdict |
+| --- | --- |
+| `test_a_fill_waits_for_a_consumer_rank_that_was_behind` | As strict. Only its wait changed, to the release that the refusal depends on |
+| `test_a_spare_replaces_a_machine_that_the_demo_loses` | Unchanged. Its report is given the lost machine's folder too |
+| `tests/plan/exchange.py`, and the tests of fine polygons | No assertion was changed. The helper passes on the cells' diameters |

@@ -38,3 +38,25 @@ def test_a_get_that_is_made_again_waits_for_no_further_sync():
     air = {"produces": False, "delivery": "bundled"}
     play(one_way(air=air, run={"durability": "disk"}, timeouts=(0.2,)), story)
     assert [sync for *get, sync in gets if get == ["air", 3]][:2] == [True, False]
+
+
+def test_a_new_life_s_get_is_synced_though_the_last_life_died_waiting_for_that_read():
+    gets = []
+
+    def story(world):
+        def note(_, sent):
+            if isinstance(sent, m.LogEntry) and isinstance(sent.write, m.Get):
+                gets.append((sent.write.time, sent.sync))
+
+        ocean = after(world, OCEAN, "put", 2, pause=True)
+        sleep(3)
+        world.ranks[AIR].kill()
+        sleep(0.1)
+        world.network.taps.append(note)
+        world.start_rank(AIR)
+        sleep(3)
+        ocean.resume()
+
+    air = {"produces": False, "delivery": "bundled"}
+    play(one_way(air=air, run={"durability": "disk"}, timeouts=(0.2,)), story)
+    assert [sync for time, sync in gets if time == 3][:2] == [True, False]

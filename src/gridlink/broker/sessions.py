@@ -83,6 +83,9 @@ class RankSession:
     vouched: bool = False
     """Whether its kernel was answering on that, at the last look since it ended."""
     waiting: Waiting | None = None
+    logged_gets: dict[str, int] = field(default_factory=dict)
+    """At far, by input: the time of the get that was its last entry. The cursor cannot say that
+    the disks know of an offer, since a `ConfirmLife` makes one outside the log."""
     asked: dict[str, Asked] = field(default_factory=dict)
     delivered: dict[str, int] = field(default_factory=dict)
     """By input: the last read that was answered. The rank keeps an answer that comes late."""
