@@ -240,3 +240,13 @@ These were read, and their old forms were not run.
 | `test_a_fill_waits_for_a_consumer_rank_that_was_behind` | As strict. Only its wait changed, to the release that the refusal depends on |
 | `test_a_spare_replaces_a_machine_that_the_demo_loses` | Unchanged. Its report is given the lost machine's folder too |
 | `tests/plan/exchange.py`, and the tests of fine polygons | No assertion was changed. The helper passes on the cells' diameters |
+
+## Strays, exit status 75 and `--go-back`
+
+These too were only read.
+
+| Test | Verdict |
+| --- | --- |
+| `test_strays_in_a_map.py` | As strict. The grid that was refused is now taken, and must get the map's values in every cell |
+| Five tests in `tests/launch/` whose status 1 became 75 | Changed on purpose. Each case still demands one status |
+| `test_rebuilt_records.py` | The same demands, with `--go-back`. Two tests recover without it, and a new one checks the refusal |
