@@ -11,3 +11,38 @@ One host cannot answer these: its ranks share 32 cores, and its network loses no
 | What are the large demo's exchange and retransmissions there, to compare with? | 60 |
 | What is the large demo's overhead? Is the exchange's tail made by TCP's timers? | 500, since 1,000 were not to be had |
 | Does a dense schedule start, with every value right? | 500, since 1,000 were not to be had |
+
+## The runs
+
+Each is a single run. [docs/scale.md](../docs/scale.md) has the main figures. Halvard ran a0c3388e, and the others the source of 42587ef2.
+The last column counts all machines' TCP traffic in one exchange, the demo's own sums too.
+
+| Run | Exchanges; steps | Overhead, % | Null | Known 2% | Exchange p50, p99, ms | Resent, timeouts, loss probes |
+| --- | --- | --- | --- | --- | --- | --- |
+| Halvard, 60 | 36; 48 | 7.8 ± 2.8 | 0.3 ± 5.9 | 0.7 ± 3.7 | 266, 510 | 32, 0.07, 29 |
+| Large, 60 | 36; 0 | | | | 84, 129 | 4.9, 0, 5.1 |
+| Dense, 60 | 36; 0 | | | | 138, 420 | 35, 0, 35 |
+| Large, 500 | 36; 48 | 2.1 ± 7.4 | 1.9 ± 8.4 | 2.1 ± 6.4 | 260, 450 | 58, 0.13, 56 |
+| Dense, 500 | 12; 24 | 23 ± 16 | 3.1 ± 6.8 | 7.9 ± 9.0 | 770, 1,709 | 3,160, 1.0, 3,155 |
+| Large, 500, with `tcp_rto_min_us` at 20 ms | 36; 0 | | | | 190, 345 | 4,856, 11, 4,842 |
+
+None of 33 billion values was wrong on 500 machines. Two shards moved in the dense run, and none in the other two.
+
+**The method does not reach half a point here.** The controls' intervals are as wide as the overhead's, so the noise is in the free
+steps too. Two points would take about 14 times as many steps.
+
+**The roofline.** On 500 machines, ranks and brokers use 64 ms of an average core in a step, or 2.1%, before the tunnel's share. Of that, 26 ms is used
+at rest too, which the overhead leaves out. Dense uses 200 ms, or 6.7%. Halvard uses 85 ms, or 3.6%.
+
+**The tail.** The p99 grows 3.5 times from 60 machines to 500, where 2 is the aim. The guess was TCP's retransmission timeout, and that is wrong:
+it fires in one exchange of eight, while the median exchange is slow. Nearly all that is resent is a loss probe. A shorter timer took a quarter off the exchange
+in one later run, but resent 80 times as much, and these machines drift by 20%. So it is not built.
+
+**Halvard's exchange is worse than 0.4.0's** 123–159 ms, on other machines. The slowest puts are mostly on the same few. No cause is known.
+
+## What failed
+
+- Halvard's models finished, but its archiver never did. Its ranks now wait for each other's part of a file, and these machines share no folder.
+  The rehearsal on 6 machines had only one such rank. Across machines, the demo's archiver now checks its means and writes nothing.
+- The results of a first set of runs on 60 machines were not fetched in time, and are lost.
+- No machine was destroyed in these runs.
