@@ -46,3 +46,12 @@ in one later run, but resent 80 times as much, and these machines drift by 20%. 
   The rehearsal on 6 machines had only one such rank. Across machines, the demo's archiver now checks its means and writes nothing.
 - The results of a first set of runs on 60 machines were not fetched in time, and are lost.
 - No machine was destroyed in these runs.
+
+## The questions for the release
+
+| Question | Machines |
+| --- | --- |
+| Is Halvard's exchange really worse than 0.4.0's, in turns with it and 0.5.0 on the same machines? | 60 |
+| What is Halvard's overhead, with an archiver that finishes and more steps? | 60 |
+| How long does Halvard stall when a machine is destroyed, and is every value still right? | 60 |
+| What are the large demo's overhead and tail at the size of the target? Does a dense schedule run there? | 1,000 |
