@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from gridlink.config.earlier_fields import Progress, Reads, for_a_model
-from gridlink.config.edits import edited
+from gridlink.config.edits.earlier_fields import Progress, Reads, for_a_model
+from gridlink.config.edits.effects import edited
 from gridlink.config.runfile import parse
 from tests.apps import test_archiver_started_by_hand as by_hand
 from tests.apps import test_what_an_edit_inherits as inherits

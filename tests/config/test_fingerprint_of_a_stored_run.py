@@ -1,6 +1,6 @@
 """A new machine stores the run file as it reads it, and the others what they have made of it."""
 
-from gridlink.config.edits import with_settings
+from gridlink.config.edits.effects import with_settings
 from gridlink.config.fingerprint import fingerprint
 from gridlink.config.runfile import parse
 

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from gridlink.config.coupling import couplings
-from gridlink.config.earlier_fields import Progress, Reads
-from gridlink.config.edits import edited, refuse_at_sight
+from gridlink.config.edits.earlier_fields import Progress, Reads
+from gridlink.config.edits.effects import edited, refuse_at_sight
 from gridlink.config.runfile import parse
 from gridlink.config.spec import Conversion
 from gridlink.errors import ConfigError

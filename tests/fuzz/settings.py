@@ -19,8 +19,8 @@ from gridlink.config import expressions
 from gridlink.config.coupling import couplings, inputs_of
 from gridlink.config.cuts import cut_period, own_program
 from gridlink.config.description import describe
-from gridlink.config.earlier_fields import Progress, Reads
-from gridlink.config.edits import edited, other_edits, refuse_at_sight, with_settings
+from gridlink.config.edits.earlier_fields import Progress, Reads
+from gridlink.config.edits.effects import edited, other_edits, refuse_at_sight, with_settings
 from gridlink.config.runfile import parse
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gridlink.config.coupling import couplings
-from gridlink.config.late_declarations import with_gains
+from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.runfile import parse
 from gridlink.plan.carryover import Cut, cut_total
 from gridlink.plan.pieces import fold

@@ -36,8 +36,8 @@ from gridlink.client.offline.initial_budgets import AllCells, cells_of_all_ranks
 from gridlink.client.putting.output import Output
 from gridlink.config.coupling import BetweenCoupling, Coupling, MergedCoupling, gets_of
 from gridlink.config.cuts import ending_at
-from gridlink.config.earlier_fields import for_a_model
-from gridlink.config.history import in_history
+from gridlink.config.edits.earlier_fields import for_a_model
+from gridlink.config.edits.history import in_history
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, StepReleased
 from gridlink.grids.grid import Grid

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.history import in_history
+from gridlink.config.edits.history import in_history
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, diameters, may_need

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.coupling import couplings
 from gridlink.config.cuts import cut_period, own_program
-from gridlink.config.history import in_history
+from gridlink.config.edits.history import in_history
 from gridlink.config.quantities import duration_text
 from gridlink.config.times.periods import next_due
 from gridlink.errors import ConfigError

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.description import differences
-from gridlink.config.edits import other_edits, refuse_at_sight, with_settings
+from gridlink.config.edits.effects import other_edits, refuse_at_sight, with_settings
 from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.spec import ReadField, RunSpec
 from gridlink.errors import ConfigError

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gridlink.client.joining.mask_gate import lacks_notes, note_unknown
 from gridlink.config.description import differences
-from gridlink.config.edits import other_edits, with_settings
+from gridlink.config.edits.effects import other_edits, with_settings
 from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError

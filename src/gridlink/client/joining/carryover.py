@@ -11,7 +11,7 @@ import numpy as np
 
 from gridlink.client.joining.seams import SeamFeed, with_seams
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.edits import is_same_input
+from gridlink.config.edits.effects import is_same_input
 from gridlink.config.spec import OutputSpec, RunSpec
 from gridlink.config.times.periods import count_due
 from gridlink.errors import ConfigError

@@ -12,8 +12,8 @@ from gridlink.cluster.rank_registry import Ranks
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.edits import edited, needs_more, with_inputs, with_settings
-from gridlink.config.late_declarations import with_gains
+from gridlink.config.edits.effects import edited, needs_more, with_inputs, with_settings
+from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.spec import EarlierState, InputSpec, RunSpec
 from gridlink.launch.edits import kept_reads, last_edit, plans
 from gridlink.launch.edits.carryover import carry_over_component

@@ -8,7 +8,7 @@ import shutil
 from collections.abc import Iterable
 from contextlib import suppress
 
-from gridlink.config.edits import has_same_sources
+from gridlink.config.edits.effects import has_same_sources
 from gridlink.config.spec import EarlierState, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import map_digests

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gridlink.config.edits import other_edits, refuse_at_sight
+from gridlink.config.edits.effects import other_edits, refuse_at_sight
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks, map_digests

@@ -12,7 +12,7 @@ from gridlink.broker.state.rank_state import RankState
 from gridlink.broker.state.shard_state import output_name
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.cuts import cannot_go_back, own_program
-from gridlink.config.earlier_fields import Reads
+from gridlink.config.edits.earlier_fields import Reads
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.edits.plans import Needs, needs_of

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from gridlink.broker.planning.registry import Ranks
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.earlier_fields import LATER
-from gridlink.config.edits import OF_ALL_FIELDS, with_settings
-from gridlink.config.late_declarations import with_gains
+from gridlink.config.edits.earlier_fields import LATER
+from gridlink.config.edits.effects import OF_ALL_FIELDS, with_settings
+from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.spec import InputSpec, Method, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.edits.stored_run import StoredRun

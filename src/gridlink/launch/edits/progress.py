@@ -4,8 +4,8 @@ from collections.abc import Iterator
 
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.cuts import cut_period
-from gridlink.config.earlier_fields import Corrections, Progress, Reads
-from gridlink.config.late_declarations import with_gains
+from gridlink.config.edits.earlier_fields import Corrections, Progress, Reads
+from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.times.periods import due_times, round_up
 from gridlink.launch.edits.level import Level
 from gridlink.launch.edits.plans import corrected_methods, unplannable_fields

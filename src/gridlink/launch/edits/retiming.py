@@ -11,7 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from gridlink.config.coupling import Coupling, inputs_of
-from gridlink.config.edits import has_same_sources, has_same_times, with_inputs
+from gridlink.config.edits.effects import has_same_sources, has_same_times, with_inputs
 from gridlink.config.spec import InputSpec, RunSpec
 from gridlink.config.times.periods import due_times, round_up
 from gridlink.errors import ConfigError

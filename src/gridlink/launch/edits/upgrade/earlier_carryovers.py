@@ -10,8 +10,8 @@ import numpy as np
 
 from gridlink.broker.state.rank_state import OutputState
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.edits import is_same_input, with_settings
-from gridlink.config.late_declarations import with_gains
+from gridlink.config.edits.effects import is_same_input, with_settings
+from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks

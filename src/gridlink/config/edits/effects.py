@@ -13,15 +13,15 @@ from msgspec.structs import replace
 
 from gridlink.config.coupling import Coupling, couplings, inputs_of
 from gridlink.config.description import differences
-from gridlink.config.earlier_fields import (
+from gridlink.config.edits.earlier_fields import (
     LATER,
     Progress,
     refuse_misfits,
     with_scalars,
     with_versions,
 )
+from gridlink.config.edits.late_declarations import matched, with_gains, with_stored_vectors
 from gridlink.config.inputs import refuse_unheeded
-from gridlink.config.late_declarations import matched, with_gains, with_stored_vectors
 from gridlink.config.levels import lie_apart
 from gridlink.config.spec import (
     ComponentSpec,

@@ -1,0 +1,1 @@
+"""Edits of the run file: which are allowed, and from what time each holds."""
