@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import pickle
+from copy import copy, deepcopy
 from unittest.mock import Mock
 
 import numpy as np
@@ -93,6 +94,19 @@ def test_a_damaged_copy_is_passed_over_and_made_again(path, at, cut):
     files.read_grid.reset_mock()
     assert content(Grid.from_file(path)) == true
     assert not files.read_grid.called
+
+
+@pytest.mark.parametrize("name", ["lon", "lat", "area"])
+@pytest.mark.parametrize("copied", [copy, deepcopy, lambda grid: pickle.loads(pickle.dumps(grid))])
+def test_no_attribute_shows_a_damaged_copy(path, name, copied):
+    true = getattr(Grid.from_file(path), name).copy()
+    stored = bytearray(copy_of(path).read_bytes())
+    stored[50_000::4096] = bytes(len(stored[50_000::4096]))
+    copy_of(path).write_bytes(stored)
+    grid = Grid.from_file(path)
+    assert not grid.is_rectilinear and copy_of(path)  # That needs no corner, so none is checked.
+    for each in copied(grid), grid:
+        assert getattr(each, name).tobytes() == true.tobytes()
 
 
 def test_a_full_disk_costs_only_memory(path, monkeypatch):

@@ -56,9 +56,7 @@ class Grid:
     ) -> None:
         self.shape = shape
         self.size = math.prod(shape)
-        self.lon = lon
-        """In degrees: the edges if the grid is rectilinear, or else (cells, corners)."""
-        self.lat = lat
+        self._lon, self._lat = lon, lat
         self.held = held
         """If this rank gave only its own cells: their global indices, ascending."""
         self._mask_bits = None if mask is None or mask.all() else np.packbits(mask)
@@ -73,6 +71,7 @@ class Grid:
         """Why only a run that was begun on this grid may join with it, if that is so."""
         self._copies: Copies | None = None
         self._mapped: Mapped | None = None
+        """If the arrays lie in the run's copy, `_mend` must come before any read of them."""
         self.standing_copy: Literal["owned", "first", "first, unchecked"] = "owned"
         """Which one counts, of a cell that was given twice."""
 
@@ -268,10 +267,21 @@ class Grid:
             changed[name] = own.copy()
             changed[name][at] = np.where(is_near, theirs, own[at])
         grid = copy(self)
-        grid.lon, grid.lat, grid.digest = changed["lon"], changed["lat"], digest
+        grid._lon, grid._lat, grid.digest = changed["lon"], changed["lat"], digest
         grid._centres = self._centres and (changed["lon_centres"], changed["lat_centres"])
         grid._model_area, grid._angle = changed.get("model_area"), changed.get("angle")
         return grid
+
+    @property
+    def lon(self) -> Floats:
+        """In degrees: the edges if the grid is rectilinear, or else (cells, corners)."""
+        self._mend(None)
+        return self._lon
+
+    @property
+    def lat(self) -> Floats:
+        self._mend(None)
+        return self._lat
 
     @property
     def has_copies(self) -> bool:
@@ -280,7 +290,7 @@ class Grid:
 
     @property
     def is_rectilinear(self) -> bool:
-        return self.lon.ndim == 1
+        return self._lon.ndim == 1
 
     @property
     def index(self) -> Ints:
@@ -347,8 +357,8 @@ class Grid:
             shape=self.shape,
             index=chosen,
             mask=exists,
-            lon=self.lon[geometry],
-            lat=self.lat[geometry],
+            lon=self._lon[geometry],
+            lat=self._lat[geometry],
             lon_centres=None if self._centres is None else self._centres[0][geometry],
             lat_centres=None if self._centres is None else self._centres[1][geometry],
             model_area=None if self._model_area is None else self._model_area[place],
