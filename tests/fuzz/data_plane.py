@@ -14,15 +14,17 @@ from msgspec.structs import replace
 from gridlink.client.direct import Sender
 from gridlink.client.getting.assembler import FrameAssembler
 from gridlink.config.spec import ComponentSpec, FieldSpec, ReadField
-from gridlink.plan import offload, planner, tiles
-from gridlink.plan.broker_sums import summed_early
+from gridlink.plan import planner
 from gridlink.plan.codec import decode, encode
-from gridlink.plan.early_sums import begun_early
 from gridlink.plan.footprint import footprint, is_sound
 from gridlink.plan.packing import Packer, Unpacker, pack_together, rank_schedule
 from gridlink.plan.pieces import fold
 from gridlink.plan.registration_set import pack_registrations, unpack_registrations
 from gridlink.plan.rivers import surroundings
+from gridlink.plan.sums import offload
+from gridlink.plan.sums.broker_sums import summed_early
+from gridlink.plan.sums.early_sums import begun_early
+from gridlink.plan.tiling import tiles
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from tests.fuzz.mutations import spoil_bytes, spoil_encoded

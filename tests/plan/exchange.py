@@ -9,10 +9,8 @@ from gridlink.client.getting.assembler import FrameAssembler
 from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec, FieldSpec, InputSpec, OutputSpec, ReadField
 from gridlink.grids.grid import Grid
-from gridlink.plan import offload, planner, rank_rows, tiles
-from gridlink.plan.broker_sums import summed_early
+from gridlink.plan import planner
 from gridlink.plan.codec import decode, encode
-from gridlink.plan.early_sums import begun_early
 from gridlink.plan.footprint import diameters, footprint, is_sound, may_need
 from gridlink.plan.integrals.columns import added
 from gridlink.plan.integrals.trailer import Integrator
@@ -22,7 +20,11 @@ from gridlink.plan.registration import register
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.splicing import splice
+from gridlink.plan.sums import offload, rank_rows
+from gridlink.plan.sums.broker_sums import summed_early
+from gridlink.plan.sums.early_sums import begun_early
+from gridlink.plan.tiling import tiles
+from gridlink.plan.tiling.splicing import splice
 
 
 def carried(struct):

@@ -9,9 +9,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gridlink.config.spec import FieldSpec, ReadField
-from gridlink.plan import codec, offload, tiles
+from gridlink.plan import codec
 from gridlink.plan.path_choice import value_bytes
 from gridlink.plan.summary import summarize
+from gridlink.plan.sums import offload
+from gridlink.plan.tiling import tiles
 from tests.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar
 from tests.plan.test_properties import cases, splits
 from tests.plan.test_tiles import needs

@@ -9,7 +9,8 @@ from hypothesis import strategies as st
 from msgspec import msgpack
 
 from gridlink.config.spec import FieldSpec, ReadField
-from gridlink.plan import codec, tiles
+from gridlink.plan import codec
+from gridlink.plan.tiling import tiles
 from tests.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar
 from tests.plan.test_properties import cases, splits
 

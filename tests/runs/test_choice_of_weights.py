@@ -43,7 +43,8 @@ max_behind = 8
 delivery = "bundled"
 """
 AS_IF_LARGE = """
-from gridlink.plan import offload, tiles
+from gridlink.plan.sums import offload
+from gridlink.plan.tiling import tiles
 
 tiles.SOURCES, offload.SOURCES, offload.COARSER, offload.FEWEST = 1, 1, 0, 1
 """

@@ -24,8 +24,8 @@ READS = {
 }
 TEXT = model("ocean", RANKS, puts=True) + model("viewer", reads=READS)
 _AS_IF_LARGE = """
-from gridlink.plan import offload
-from gridlink.plan import tiles
+from gridlink.plan.sums import offload
+from gridlink.plan.tiling import tiles
 
 tiles.SOURCES = offload.SOURCES = offload.COARSER = 2
 """

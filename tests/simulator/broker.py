@@ -17,7 +17,8 @@ from gridlink.client.getting import ahead
 from gridlink.cluster import membership
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.errors import GridlinkError
-from gridlink.plan import early_sums, offload, rank_rows, tiles
+from gridlink.plan.sums import early_sums, offload, rank_rows
+from gridlink.plan.tiling import tiles
 from gridlink.wire import segment
 from gridlink.wire.body import Body
 from gridlink.wire.folder import BrokerInfo, local_address

@@ -10,7 +10,7 @@ from gridlink.broker.planning.scatter_gather import ScatterGather
 from gridlink.client import admin
 from gridlink.cluster import election, membership
 from gridlink.config.spec import RunSpec
-from gridlink.plan import tiles
+from gridlink.plan.tiling import tiles
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from tests.simulator.clock import sleep

@@ -9,13 +9,13 @@ from msgspec import Struct
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import ComponentSpec, OutputSpec, RunSpec
 from gridlink.config.times.periods import Interval, count_due, longest, most_periods
-from gridlink.plan.broker_sums import summed_early
 from gridlink.plan.disk_use import most_on_disk, slack
-from gridlink.plan.early_sums import begun_early
 from gridlink.plan.field_groups import planes_of, totals, width_of
-from gridlink.plan.offload import from_workers
 from gridlink.plan.path_choice import value_bytes
 from gridlink.plan.schedule import ShardSchedule
+from gridlink.plan.sums.broker_sums import summed_early
+from gridlink.plan.sums.early_sums import begun_early
+from gridlink.plan.sums.offload import from_workers
 
 UNFOLDED = 16
 """The pieces that wait for a reduction: a batch that is being folded, and the next."""

@@ -13,10 +13,11 @@ from gridlink.broker.exchange.fetcher import Fetcher, PendingRead
 from gridlink.broker.planning.plan_job import PlanRequest
 from gridlink.broker.planning.plan_loader import Loaded, PlanLoader
 from gridlink.broker.planning.registry import Registry
-from gridlink.plan import codec, offload
+from gridlink.plan import codec
 from gridlink.plan.packing import Packer
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.schedule import ShardSchedule
+from gridlink.plan.sums import offload
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer

@@ -14,10 +14,11 @@ from gridlink.broker.planning.registry import Ranks, Registry
 from gridlink.broker.sessions import RankSession
 from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Floats
-from gridlink.plan import codec, planner, tiles
+from gridlink.plan import codec, planner
 from gridlink.plan.coverage import coverage, plain
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.schedule import ShardSchedule
+from gridlink.plan.tiling import tiles
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure

@@ -17,13 +17,15 @@ from gridlink.broker.planning.registry import AROUND, Ranks, Registry, as_failur
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.grids.cells import Cells
-from gridlink.plan import codec, offload, planner, repeats, tiles
+from gridlink.plan import codec, planner, repeats
 from gridlink.plan.registration import seam_suffix
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import Change, ShardSchedule
-from gridlink.plan.splicing import splice
 from gridlink.plan.succession import change
+from gridlink.plan.sums import offload
+from gridlink.plan.tiling import tiles
+from gridlink.plan.tiling.splicing import splice
 from gridlink.plan.vectors_and_totals import plan_name, todays_revision
 from gridlink.plan.weighting import GridRefused
 from gridlink.upgrade.weights import excuses_grids, warning_of_grids, warning_of_totals

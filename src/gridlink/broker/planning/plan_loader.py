@@ -13,10 +13,12 @@ from gridlink.broker.planning.plan_job import PlanJob, PlanRequest, outgoing_pla
 from gridlink.broker.planning.registry import Registry, as_failure, guarded
 from gridlink.broker.state.blob import Blob
 from gridlink.cluster.changeover import is_agreed
-from gridlink.plan import codec, offload, tiles
-from gridlink.plan.broker_sums import summed_early
-from gridlink.plan.early_sums import begun_early
+from gridlink.plan import codec
 from gridlink.plan.schedule import SendTable, ShardSchedule
+from gridlink.plan.sums import offload
+from gridlink.plan.sums.broker_sums import summed_early
+from gridlink.plan.sums.early_sums import begun_early
+from gridlink.plan.tiling import tiles
 from gridlink.plan.vectors_and_totals import revision_of, todays_revision
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer

@@ -15,7 +15,7 @@ from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.spec import InputSpec, Method, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.plan import codec, planner, tiles
+from gridlink.plan import codec, planner
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.footprint import footprint
@@ -23,6 +23,7 @@ from gridlink.plan.registration import SEAM, Registration
 from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.succession import needs_in
+from gridlink.plan.tiling import tiles
 from gridlink.plan.vectors_and_totals import lone_components, plan_name, undeclared
 from gridlink.plan.weighting import GridRefused
 from gridlink.upgrade.weights import excuses_grids

@@ -12,11 +12,11 @@ from msgspec import structs
 from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Floats, starts_of
 from gridlink.grids.cells import Cells
-from gridlink.plan.broker_sums import placing
 from gridlink.plan.cell_query import BUDGET_RANK, SourceCells
 from gridlink.plan.field_groups import FieldGroup, field_groups
 from gridlink.plan.schedule import Route, ShardSchedule
 from gridlink.plan.sources import Sources
+from gridlink.plan.sums.broker_sums import placing
 from gridlink.plan.weighting import Weighting
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.sparse_operator import SparseOperator

@@ -15,13 +15,14 @@ from gridlink.errors import ConfigError
 from gridlink.launch import locks
 from gridlink.launch.edits.plans import goes_by_one, last_ranks
 from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.plan import planner, tiles
+from gridlink.plan import planner
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.registration import as_owned
 from gridlink.plan.repeats import closes_seam
 from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.succession import change, moves_edges, needs_in
+from gridlink.plan.tiling import tiles
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.messages import ANY
 from gridlink.wire.records import NEVER

@@ -13,12 +13,12 @@ import numpy as np
 from msgspec import structs
 
 from gridlink.config.coupling import Coupling
-from gridlink.plan import tiles
-from gridlink.plan.broker_sums import placing
 from gridlink.plan.footprint import Footprint
 from gridlink.plan.path_choice import value_bytes
 from gridlink.plan.registration_set import pack_registrations
 from gridlink.plan.schedule import AssemblyPlan, Part, Route, SendTable, ShardSchedule, WorkerPlan
+from gridlink.plan.sums.broker_sums import placing
+from gridlink.plan.tiling import tiles
 from gridlink.regrid.sparse_operator import SparseOperator
 
 SOURCES = 60_000

@@ -1,0 +1,1 @@
+"""Planning a large shard one tile at a time, and joining the tiles' schedules."""
