@@ -1,4 +1,4 @@
-"""The `gridlink` command. Each subcommand is the function `command` of the module of its name."""
+"""The `gridlink` command. It imports only the subcommand that is asked for."""
 
 import io
 import logging
@@ -48,7 +48,7 @@ def build(wanted: str = "") -> typer.Typer:
     app.callback()(_gridlink)
     panels = {name: panel for panel, names in COMMANDS.items() for name in names}
     for name in [wanted] if wanted in panels else panels:
-        module = import_module(f"gridlink.cli.{name.replace('-', '_')}")
+        module = import_module(f"gridlink.cli.commands.{name.replace('-', '_')}")
         app.command(name, rich_help_panel=panels[name])(module.command)
     return app
 

@@ -2,8 +2,8 @@ from typing import Annotated
 
 from typer import Option
 
+from gridlink.cli.commands.record import Model, Recording, become
 from gridlink.cli.options import model_time
-from gridlink.cli.record import Model, Recording, become
 
 
 def command(
