@@ -1,0 +1,172 @@
+# The journal
+
+Each entry records one design decision, measurement or check: the problem, the options with their numbers, the wrong
+guesses, and the choice. An entry tells of its own time, so later ones may have replaced it. [The manual](../README.md#documentation)
+describes today's system.
+
+[bugs/](bugs/README.md) has a note on each bug. [paths/](#designs-that-were-not-kept) has the code of designs that were not kept.
+
+## The step
+
+- [How a piece gets onto two brokers, and stays there](replication.md)
+- [Rebuilding the step](the-step.md)
+- [Three ways to win back the step](three-designs-of-the-step.md)
+- [The rank's side of the usual step](the-usual-get.md)
+- [One commit for both gets](one-commit-for-gets.md)
+- [Answering ranks on native threads](native-lines.md)
+- [The rules that native lines must keep](rules-for-lines.md)
+- [Bundles on a native thread](the-courier.md)
+- [When a cursor is sent](cursors.md)
+- [One block layout and one kernel](kernels.md)
+- [Rows before their piece](rows-before-their-piece.md)
+- [The cases beside the usual one](wide-cases.md)
+- [Checkpoints off the models' path](checkpoints-off-the-path.md)
+- [What a checkpoint waits for, and what a restart does](writing-ahead.md)
+
+## Calls, waits and reads
+
+- [Naming the cause of a wait](waits.md)
+- [A wait outlasts a poll](polls.md)
+- [Signal handlers run only where a call waits](handlers-at-waits.md)
+- [A read in doubt is offered again, with a mark](reads-in-doubt.md)
+- [What a close means under a supervisor](closes.md)
+- [Only a detach ends a subscription](only-a-detach-ends-a-subscription.md)
+- [What a rank keeps, and for how long it counts](what-a-rank-keeps.md)
+- [Bindings: a library compiled on first use](bindings.md)
+- [A library in OASIS's place](oasis.md)
+
+## Storage
+
+- [A holder's disk as a log](holders-log.md)
+- [Noticing another version of a step that a power cut took](digests-on-disk.md)
+- [Searching for spent files](searching-for-spent-files.md)
+- [A memory budget that follows the machine](short-memory.md)
+- [An error from the file system proves nothing](file-system-errors.md)
+- [Run identity](run-identity.md)
+
+## Failures
+
+- [Holders that are away](absent-holders.md)
+- [When a copy may be given up](giving-up-a-copy.md)
+- [Copying a backlog behind the puts](copying-a-backlog.md)
+- [Slow machines, and quick recovery](slow-machines.md)
+- [A rank that cannot reach a holder](rank-detours.md)
+- [Jobs that lose more than one spare covers](lost-nodes.md)
+- [Recovering together](recovering-together.md)
+
+## The coordinator
+
+- [The coordinator's store](etcd.md)
+- [Who gets which records, and what the seeds do at a start](records.md)
+- [Records that have gone back](old-records.md)
+- [Rebuilding the coordinator's records](rebuilding-the-records.md)
+- [Voters that are not the seeds](moving-voters.md)
+- [What supervisors say of ranks goes only to their holders](ended-lives-by-shard.md)
+
+## Launching and security
+
+- [Starting, finding and stopping brokers](launching.md)
+- [What each exit status rests on](exit-statuses.md)
+- [Heterogeneous Slurm jobs](heterogeneous-jobs.md)
+- [Months, and jobs that end at a cut](months-and-chains.md)
+- [A rank loads its modules from one file](module-cache.md)
+- [Keeping the token from a stranger's listener](the-token.md)
+- [TLS](tls.md)
+
+## Schedules and scale
+
+- [The M-by-N schedule](schedule.md)
+- [The dense exchange on slow machines](dense-exchange.md)
+- [The set-up of a dense schedule](dense-set-up.md)
+- [Two hops for dense schedules](two-hops.md)
+- [The viewer's broker, and planning at a thousand machines](deputies.md)
+- [A large node plans on several cores](planning-on-many-cores.md)
+- [One rank reads a large grid, and the others map it](mapped-grids.md)
+- [A broker keeps only its own rows of a map](maps-in-batches.md)
+- [What broke on the way to a thousand brokers](scale.md)
+- [Starting and ending a thousand machines](starting-and-ending.md)
+- [Quiet machines, checkpoints and the start](quiet.md)
+
+## Grids and regridding
+
+- [Reading grid files without guessing](grid-files.md)
+- [Reduced grids, and cells that count twice](reduced-grids.md)
+- [Edges that differ by single precision](single-precision-edges.md)
+- [Conservative weights](weights.md)
+- [Bilinear, nearest and second order on any grid](regridding-methods.md)
+- [Patch recovery, and rivers](patch-and-rivers.md)
+- [Integrals over a whole grid: `conserve` and `budget`](global-integrals.md)
+- [What a field is](what-a-field-is.md)
+
+## The run file and its edits
+
+- [Checking the run file](run-file.md)
+- [A setting is obeyed or refused](ignored-settings.md)
+- [Coupling without code](coupling-without-code.md)
+- [Reads between puts](between-puts.md)
+- [Cuts: rewinding, branching and editing](cuts.md)
+- [Resuming on another decomposition](redecomposing.md)
+- [What an edit may do](what-an-edit-may-do.md)
+- [One rule for edits](one-rule-for-edits.md)
+
+## Archives and forcing
+
+- [One dataset from many ranks, with no gatherer](archive.md)
+- [An archive's draft is scratch](drafts-are-scratch.md)
+- [No archive file waits for a rank without sources](ranks-without-sources.md)
+- [A live field, and smaller archives](the-analyst.md)
+- [What forcing files and labelled arrays say about themselves](what-files-say.md)
+- [Ask about forcing dates, do not guess](asking-about-dates.md)
+- [The forcing fixes on real files](forcing-on-real-files.md)
+
+## Earlier releases
+
+- [Opening what an earlier release stored](stored-formats.md)
+- [One door for earlier releases](one-door.md)
+- [What a resumed run does when its weights or grids were wrong](weights-of-an-earlier-release.md)
+
+## Measurements
+
+- [Measuring overhead](measuring-overhead.md)
+- [Measuring overhead with models that work](overhead.md)
+- [Where an exchange's time goes](exchange-speed.md)
+- [Where the step goes](where-the-step-goes.md)
+- [What the fixes after 0.4.0 cost](cost-of-the-fixes.md)
+- [The step's figures](step-figures.md)
+- [The new step on separate machines](separate-machines.md)
+- [Overhead on separate machines](overhead-on-separate-machines.md)
+
+## Checks
+
+- [The simulator](simulator.md)
+- [Fuzzing](fuzzing.md)
+- [Checking the promises after the new step](promises.md)
+- [The promises on separate machines, and 150,000 seeds](promises-on-separate-machines.md)
+- [The full-size checks of 0.5.0](full-size-checks.md)
+- [What Gridlink assumes of other systems](other-peoples-formats.md)
+- [Second readings of changed tests](second-readings.md)
+
+## Designs that were not kept
+
+| Patch | Its entry |
+| --- | --- |
+| [code-pieces](paths/code-pieces.patch) | [The new step on separate machines](separate-machines.md) |
+| [credit-for-a-read-in-doubt](paths/credit-for-a-read-in-doubt.patch) | [A read in doubt is offered again, with a mark](reads-in-doubt.md) |
+| [drafts](paths/drafts.patch) | [Two hops for dense schedules](two-hops.md) |
+| [far-copy-at-a-consumer](paths/far-copy-at-a-consumer.patch) | [The new step on separate machines](separate-machines.md) |
+| [fold-once](paths/fold-once.patch) | [Rebuilding the step](the-step.md) |
+| [frames-encoded-once](paths/frames-encoded-once.patch) | [The rank's side of the usual step](the-usual-get.md) |
+| [frames-over-out](paths/frames-over-out.patch) | [The rank's side of the usual step](the-usual-get.md) |
+| [fused-put-and-get](paths/fused-put-and-get.patch) | [Rebuilding the step](the-step.md) |
+| [likeliest-laggard](paths/likeliest-laggard.patch) | [Where the step goes](where-the-step-goes.md) |
+| [oasis-reader-multiplies](paths/oasis-reader-multiplies.patch) | [A library in OASIS's place](oasis.md) |
+| [parallel-stages](paths/parallel-stages.patch) | [A holder's disk as a log](holders-log.md) |
+| [patient-digest-writer](paths/patient-digest-writer.patch) | [Answering ranks on native threads](native-lines.md) |
+| [polygons-of-two-sizes](paths/polygons-of-two-sizes.patch) | [Edges that differ by single precision](single-precision-edges.md) |
+| [prefetch-the-interpreter](paths/prefetch-the-interpreter.patch) | [Rebuilding the step](the-step.md) |
+| [put-with-fewer-calls](paths/put-with-fewer-calls.patch) | [One commit for both gets](one-commit-for-gets.md) |
+| [relays](paths/relays.patch) | [Two hops for dense schedules](two-hops.md) |
+| [shared-bounds](paths/shared-bounds.patch) | [Searching for spent files](searching-for-spent-files.md) |
+| [spread-far-copies](paths/spread-far-copies.patch) | [The new step on separate machines](separate-machines.md) |
+| [step-mypyc](paths/step-mypyc.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
+| [step-rounds](paths/step-rounds.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
