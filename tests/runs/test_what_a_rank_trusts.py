@@ -123,7 +123,7 @@ def test_a_frame_that_is_built_in_place_keeps_its_rows(story, meanwhile, monkeyp
         targets.append(into["x"])
         return build(t, layout, rows, into)
 
-    monkeypatch.setattr(BoardSource, "trust", 60)
+    monkeypatch.setattr(BoardSource, "patience", 60)
     monkeypatch.setattr(flow.assembler, "frame", be_replaced_and_build)
     wait_until(lambda: flow.source.await_rows(30, 0))
     check(air.get("ocean", 30, out={"x": array}), 30)

@@ -150,7 +150,7 @@ def no_scrub(real, epoch):
 
 
 def wait_for_packets_alone(monkeypatch):
-    monkeypatch.setattr(DirectSource, "trust", 1e6)
+    monkeypatch.setattr(DirectSource, "patience", 1e6)
 
 
 def no_sweep(monkeypatch):

@@ -301,4 +301,4 @@ def test_an_interrupt_does_not_hide_that_a_replay_differs(wait):
     scenario = one_way(ocean={"checkpoint_every": 1000}, steps=steps + 2, pace=0.002)
     scenario.waits = (wait,)
     play(scenario, story)
-    assert places & {"named", "Link._heed"} and "None" in places, sorted(places)
+    assert places & {"named", "Link._on_error"} and "None" in places, sorted(places)

@@ -160,7 +160,7 @@ class _Incoming:
 
 
 class DirectSource:
-    trust, keeps_rows = 0.5, True
+    patience, keeps_rows = 0.5, True
 
     def __init__(self, session: Session, coupling: Coupling, lanes: dict[int, SendTable]) -> None:
         self._session, self._poller, self._coupling = session, session.poller, coupling

@@ -22,7 +22,7 @@ class Handover:
         under_way[self] = get_ident()
 
     def complete(self, frame: Frame) -> Frame:
-        """This calls nothing, so Python runs no handler from here until the get has returned."""
+        """Write the receipt. This calls nothing, so no handler runs until the get has returned."""
         if self.broken_off:
             raise UsageError("A signal's handler has closed the link, so this read is unread.")
         words, at, unread = self.receipt

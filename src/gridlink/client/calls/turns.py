@@ -33,6 +33,7 @@ class Turns:
         self.depth = 0
         """The calls of the thread that has the lock."""
         self.handovers: dict[Handover, int] = {}
+        """The gets that are committed but have not returned, each with its thread."""
 
     def is_nested(self) -> bool:
         """Whether this thread, which has the lock, is in a call already."""

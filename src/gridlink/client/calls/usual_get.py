@@ -1,7 +1,8 @@
 """The usual get of one input, prepared once for an attachment.
 
-A rank's caches are cold at each call, so a call costs what it touches. This does what `Link.get`
-does with `Input`, in one stretch. If anything is unusual or late, it leaves the read to them.
+A rank's caches are cold at each call, so a call costs what it touches (journal/the-usual-get.md).
+So `_read` is steps 3 to 5 of docs/architecture.md in one stretch, with no helpers. If anything is
+unusual or late it gives None, and `Link._general_get` makes the same read with `Input`.
 """
 
 from collections.abc import Callable
@@ -56,18 +57,18 @@ class UsualGet:
         handover: Handover,
     ) -> Frame | None:
         """Of the read at `time`, which the model calls `t`. None if it is still unread."""
-        turns = self._turns
+        turns = self._turns  # As a `Turn` does, but without making one or queueing.
         if not turns.lock.acquire(False):
             return None
         turns.depth += 1
         try:
             time, self.time = handover.time, None
             if turns.depth > 1 or turns.handovers or time != self._cursor.next:
-                return None
+                return None  # It is inside another call, or out of order.
             if self._cursor.noted_in is not self._segment or self._flow.next_frame is not None:
-                return None
-            if timeout is not None and not timeout >= 2 * self._source.trust:
-                return None
+                return None  # The last read was not noted here, or this one is built already.
+            if timeout is not None and not timeout >= 2 * self._source.patience:
+                return None  # No time would be left to ask the holders.
             arrays = None if out is None else OutArrays(out, self._forms)
             return self._read(time, arrays, keep, deliver, handover)
         except GridlinkError as error:
@@ -85,17 +86,17 @@ class UsualGet:
         if session.fatal or session.segment is not segment:
             return None
 
-        # Far confirms the rank's life while the rows come.
+        # 3. Ask far to confirm the rank's life, and meanwhile wait for the rows.
         confirm, flow.awaited = self._confirm, (time, began)
         confirm.time = time
         confirm.ticket = session.unconfirmed = session.ticket = session.ticket + 1
         self._far.send(confirm)
-        rows = source.await_rows(time, until := began + source.trust)
+        rows = source.await_rows(time, until := began + source.patience)
         flow.waited += poller.now() - began
         if rows is None:
             return None
 
-        # The frame is built now, unless that is to be done in `out`, once the read is certain.
+        # 4. Build the frame. If that is to be done in `out`, only pin its rows until step 5.
         frame = into = None
         if arrays and keep is unchanged and self._assembler.builds_in_place:
             into = arrays.contiguous
@@ -106,6 +107,8 @@ class UsualGet:
                 return None
             if not source.is_intact():
                 return None
+
+            # 5. Wait for far's confirmation. Until the note, an error leaves the read unread.
             built = now = poller.now()
             poller.wait(until - now if session.unconfirmed and now < until else 0)
             while session.unconfirmed and session.segment is segment and not session.fatal:
@@ -114,7 +117,7 @@ class UsualGet:
                 poller.wait(until - now)
             flow.waited += poller.now() - built
             if session.unconfirmed or session.fatal or session.segment is not segment:
-                flow.next_frame = frame
+                flow.next_frame = frame  # The general get need not build it again.
                 return None
             if frame is not None:
                 frame._tile, frame._renamed = self._labels
@@ -124,7 +127,7 @@ class UsualGet:
                     arrays.check(frame)
             signals.run_handlers()
 
-            # The note makes the read certain.
+            # The note makes the read certain. Only then may `out` change.
             if session.fatal or not (cursor.noted_in is segment is session.segment):
                 return None
             if not cursor.note(time):

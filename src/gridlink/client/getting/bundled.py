@@ -16,7 +16,7 @@ class BoardSource:
         *("_bundles", "_every", "_inbox", "_lines", "_segment", "_session", "_stamp", "_stamp_at"),
         *("_stamp_in_line", "_width", "_word", "_words"),
     )
-    trust, keeps_rows = 0.25, False
+    patience, keeps_rows = 0.25, False
 
     def __init__(
         self, session: Session, inbox: SharedMemory, place: m.BoardPlace, every: Period, word: int
@@ -53,7 +53,6 @@ class BoardSource:
         return None
 
     def is_intact(self) -> bool:
-        """Whether the rows that it last gave have stayed as they were."""
         segment = self._segment
         return (
             self._words[self._stamp_at] == self._stamp

@@ -1,4 +1,7 @@
-"""One input of one rank: the order of its reads, and the path that each takes."""
+"""One input of one rank: the general way of a get, in two halves, `fetch` and `commit`.
+
+The rows come from the input's `Source` if they can, and otherwise in a delivery from the holders.
+"""
 
 import logging
 from collections.abc import Callable
@@ -58,7 +61,7 @@ class Input:
         self._confirmation = Confirmation(session)
         self._unconfirmed: tuple[int, Frame] | None = None
         """An attachment, and the frame of a get that timed out on it for want of only that."""
-        self._vouching: RankSegment | None = None
+        self._note_in: RankSegment | None = None
         """The only segment in which the read that was fetched may be noted."""
         self.awaited = -1, 0.0
         """A read, and when its first get began. An interrupt must not renew the source's time."""
@@ -99,8 +102,8 @@ class Input:
         if frame is None and source is not None and session.fatal is None:
             if self.awaited[0] != time:
                 self.awaited = time, began
-            until = self.awaited[1] + source.trust
-            if timeout is not None and timeout / 2 < source.trust:
+            until = self.awaited[1] + source.patience
+            if timeout is not None and timeout / 2 < source.patience:
                 until = began + timeout / 2
             frame = self._from_source(source, time, until, deadline)
         if frame is None:
@@ -116,7 +119,7 @@ class Input:
 
     def commit(self, time: int) -> ReadReceipt:
         """If the attachment has ended since `fetch`, the next one must have the read on record."""
-        session, cursor, segment = self._session, self.cursor, self._vouching
+        session, cursor, segment = self._session, self.cursor, self._note_in
         while not (session.attached and session.segment is segment and cursor.note(time)):
             session.wait(session.submit(m.Get(self._name, time), m.Okay))
             segment = session.segment
@@ -184,26 +187,26 @@ class Input:
         session.poller.wait(0)
         if session.fatal or session.segment is not segment or not source.is_intact():
             return None
-        self._vouching = segment
+        self._note_in = segment
         return frame if segment is None or segment.is_open(self.cursor.word) else None
 
     def _from_holders(self, time: int, deadline: float) -> Frame:
         """The holders may point back to the source."""
         direct = self._direct
         arrived = (lambda: direct.has(time) and self.cursor.is_saved()) if direct else None
-        delivery = self._fetch(time, deadline, arrived, board=True)
+        delivery = self._ask_holders(time, deadline, arrived, board=True)
         if delivery is None and (source := self.source) is not None:
             rows = source.await_rows(time, 0)
             frame = None if rows is None else self._build(source, time, rows)
             if frame is not None:
                 return frame
         if delivery is None:
-            delivery = self._fetch(time, deadline, None, board=False)
+            delivery = self._ask_holders(time, deadline, None, board=False)
         assert self.assembler is not None and delivery is not None
-        self._vouching = self._session.segment
+        self._note_in = self._session.segment
         return self.assembler.frame(time, "delivery", [delivery])
 
-    def _fetch(
+    def _ask_holders(
         self,
         time: int,
         deadline: float,

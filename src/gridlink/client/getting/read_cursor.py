@@ -155,7 +155,7 @@ class ReadCursor:
         return True
 
     def passed(self, time: int) -> None:
-        """Far hears of it now, as the model may compute for hours while near is lost."""
+        """Move past a read. Far hears now: the model may compute for hours while near is lost."""
         session, segment = self._session, self._session.segment
         self.next = time + self._every
         self.carrier, self.is_initial = None, False

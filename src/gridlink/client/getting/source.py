@@ -6,7 +6,7 @@ from gridlink.wire.body import Buffer
 
 
 class Source(Protocol):
-    trust: float
+    patience: float
     """How long a rank waits for them, before it asks its holders."""
     keeps_rows: bool
     """Whether it has to be told of each read that has `passed`."""
@@ -14,6 +14,7 @@ class Source(Protocol):
     def await_rows(self, time: int, until: float) -> list[Buffer] | None:
         """None if they have not come by then, or will not."""
 
-    def is_intact(self) -> bool: ...
+    def is_intact(self) -> bool:
+        """Whether the rows that it last gave have stayed as they were."""
 
     def passed(self, time: int) -> None: ...

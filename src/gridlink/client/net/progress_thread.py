@@ -1,4 +1,4 @@
-"""A thread that minds a rank's sockets while the model computes.
+"""A thread that watches a rank's sockets while the model computes.
 
 It follows failovers, so that the brokers always know that the rank lives, and it sends what a
 call left unsent. It may build the next frame. It never runs while a call does.
@@ -28,30 +28,30 @@ class ProgressThread:
         """`busy` says whether something is still on its way. `idle` is called at each round."""
         self._session, self._busy, self._idle = session, busy, idle
         self._lock = lock
-        self.minding = False
+        self.is_watching = False
         """Whether something was on its way at the last look."""
         self._waker = session.poller.waker()
         self._stopped, self._calm = False, 0
-        session.on_detach = self.stir
+        session.on_detach = self.end_doze
         # The thread inherits the mask, so the model's signals go to the model's threads.
         without_signals(threading.Thread(target=self._run, name="gridlink", daemon=True).start)
 
-    def mind(self) -> None:
+    def watch_if_busy(self) -> None:
         """For the end of a call, once the lock is free for the thread to take."""
-        self.minding = not self._session.fatal and (self._busy() or not self._session.attached)
-        if self.minding:
+        self.is_watching = not self._session.fatal and (self._busy() or not self._session.attached)
+        if self.is_watching:
             self._waker.arm()
-            self.stir()
+            self.end_doze()
 
-    def stir(self) -> None:
+    def end_doze(self) -> None:
         """After an unusual call, which may leave something for the next rounds."""
         dozes, self._calm = self._calm >= _CALM_ROUNDS, 0
         if dozes:
             self._waker.ring()
 
-    def rouse(self) -> None:
-        """As `mind`, but the thread also wakes now."""
-        self.mind()
+    def wake(self) -> None:
+        """As `watch_if_busy`, but the thread also wakes now."""
+        self.watch_if_busy()
         self._waker.ring()
 
     def stop(self) -> None:
@@ -62,7 +62,7 @@ class ProgressThread:
     def _count_calm(self) -> None:
         """In a usual step, near says nothing to a rank that has a segment."""
         session = self._session
-        if self.minding or session.is_synced or session.polls or session.calls:
+        if self.is_watching or session.is_synced or session.polls or session.calls:
             self._calm = 0
         elif session.segment and session.holders:
             self._calm += 1
@@ -77,7 +77,7 @@ class ProgressThread:
                 self._waker.wait(max(_ROUND, session.patience / _DOZES))
                 self._calm = min(self._calm, _CALM_ROUNDS - 1)
             else:
-                self._waker.wait(_ROUND / 10 if self.minding else _ROUND)
+                self._waker.wait(_ROUND / 10 if self.is_watching else _ROUND)
             self._waker.watch(None)
             if not self._lock.acquire(blocking=False):
                 continue
@@ -91,10 +91,10 @@ class ProgressThread:
                 elif session.offers:
                     session.offers.give_up_late()
                 self._idle()
-                self.mind()
+                self.watch_if_busy()
                 self._count_calm()
             except (OSError, MemoryError):  # The process is at a limit. A later round starts anew.
-                self.minding = False
+                self.is_watching = False
                 self._waker.arm(False)
             finally:
                 self._lock.release()

@@ -11,8 +11,8 @@ from numpy.typing import ArrayLike
 from gridlink.client.frame import Frame
 from gridlink.client.frame_axes import axes_of
 from gridlink.client.level_check import REORDERED, is_reordered, other_levels, own_coordinate
+from gridlink.client.putting.dates import DateCheck
 from gridlink.client.putting.gathering import gathered, is_sequence
-from gridlink.client.putting.stamps import Stamps
 from gridlink.config.coupling import Coupling
 from gridlink.config.directions import on_earth, on_grid
 from gridlink.config.meaning import component_of, disagreement, put_vectors
@@ -42,7 +42,7 @@ class Labels:
         shares = {name: registration.grids[output.grid] for name, output in self._outputs.items()}
         self._cells = {name: share.cells for name, share in shares.items()}
         self._vectors = {name: put_vectors(run, component, name) for name in shares}
-        self._stamps = Stamps(run)
+        self._dates = DateCheck(run)
         self._arrangers = {name: Arranger(s.cells, s.places) for name, s in shares.items()}
         self._tiles = {
             name: cache(partial(axes_of, run, name, share.cells, share.places))
@@ -75,7 +75,7 @@ class Labels:
             )
         for name, values in fields.items():
             if (array := _as_data_array(values)) is not None:
-                self._stamps.check(output, name, array, t, longest(self._outputs[output].every))
+                self._dates.check(output, name, array, t, longest(self._outputs[output].every))
         return {name: self._field(output, name, values) for name, values in fields.items()}
 
     def _field(self, output: str, name: str, values: Any) -> Any:

@@ -37,7 +37,7 @@ _RECORD, _FOR_EACH_NAME = 256, 96
 """Room for a put's record in its slot, and for each set of rows that it names."""
 
 
-class _Rows(NamedTuple):
+class _RowPlan(NamedTuple):
     """What the near holder would rather have than the piece, for one coupling."""
 
     plan: int
@@ -77,22 +77,26 @@ class Output:
         self._replayed: Body | None = None
         """The last piece that differed from the saved one."""
         self._credit_word = credit_word(spec.outputs, name)
-        self.unsaved = self._held_from = joined.outputs[name]
+        self.unsaved = joined.outputs[name]
+        """The first put that is not known to be saved."""
+        self._held_from = self.unsaved
+        """Puts before this have credit. The segment's credit word may allow more."""
         self.expected: int | None = None
+        """This life's next put, once it has made one. In a replay it is before `unsaved`."""
         self.repeatable: int | None = None
         """The time of a put that has not returned. It may be made again, even if it was saved."""
         self.pending: PendingCall[m.PutAck] | None = None
         self._pending_time = -1
-        self._rows: dict[str, _Rows] = {}
+        self._row_plans: dict[str, _RowPlan] = {}
         self._extent = self._slot_size = 0
         self._packets: Packets = []
         """Those of the put in flight."""
         self._lanes = 0
         """How many lanes the sender had when they were packed."""
         self.waited = 0.0
-        self._forget_rows()
+        self._forget_row_plans()
         self._placement = session.placement
-        session.on_attach += self._forget_rows, self._retire_segments
+        session.on_attach += self._forget_row_plans, self._retire_segments
 
     def _retire_segments(self) -> None:
         """Near keeps earlier segments until the log shows that no put in them is still to come."""
@@ -102,13 +106,15 @@ class Output:
         self._placement = session.placement
 
     def begin(self, time: int, fields: Mapping[str, ArrayLike]) -> PendingCall[m.PutAck]:
-        """Write the piece in one pass, and send it once there is credit for it."""
+        """Steps 1 to 3 of a put in docs/architecture.md: check it, write the piece, and send it."""
         if time != self.expected and (time != self.repeatable or self.expected is None):
             self._check_order(time)
         if time >= self._end:
             output = self._spec.outputs[self._name]
             reach = "up to" if output.ahead else "before"
             raise UsageError(f"puts exist only {reach} run.end, which is t={output.end}.")
+
+        # Find memory for the piece, and the orders for the rows that are computed along with it.
         session, name, sender = self._session, self._name, self._sender
         if session.row_plans:
             self._take_row_plans()
@@ -119,12 +125,14 @@ class Output:
             memory, orders, rows = _Slot(np.empty(self._writer.capacity, np.uint8), [], [])
         else:
             due: tuple[int, ...] = ()
-            for plan, every, lag in self._rarer:
+            for plan, every, lag in self._rarer_plans:
                 due += () if (time + lag) % every else (plan,)
             memory, orders, rows = self._slots.get((slot, due)) or self._prepare(segment, slot, due)
         put = m.Put(name, time, slot, self._extent)
         if lanes := sender.due(name, time) if sender.routes else None:
             orders = [*orders, *sender.orders(lanes)]
+
+        # Write it in one pass, and wait for credit.
         try:
             put.size, put.digest, sizes = self._writer.write(fields, memory, orders)
             self._lanes, piece = sender.lanes, Body(memory[: put.size], put.digest)
@@ -136,6 +144,8 @@ class Output:
             if segment is not None and slot >= 0:
                 segment.give_back(slot)
             raise
+
+        # Send it. With no slot in the present segment, it reaches near by the log.
         if segment is None or segment is not session.segment:
             put.slot = -1
         elif slot >= 0:
@@ -156,8 +166,8 @@ class Output:
             self._slots.clear()
         view, at = segment.memory.view, self._writer.capacity
         prepared = _Slot(view(slot, at), [], [])
-        for plan, every, lag, capacity, programs in self._rows.values():
-            if plan in due or (plan, every, lag) not in self._rarer:
+        for plan, every, lag, capacity, programs in self._row_plans.values():
+            if plan in due or (plan, every, lag) not in self._rarer_plans:
                 prepared.orders.append((view(slot + at, capacity), *programs))
                 prepared.rows.append((plan, at))
             at += capacity
@@ -234,7 +244,7 @@ class Output:
             raise ReplayMismatch(text, session.component, session.rank, put.time)
 
     def _answered(self) -> None:
-        """At once, even while the model computes: packets may go only now that it is saved."""
+        """The put is saved, so its packets may go. This runs even while the model computes."""
         call, sender, time = self.pending, self._sender, self._pending_time
         if call is None or call.reply is None:
             return
@@ -261,8 +271,8 @@ class Output:
         finally:
             self.waited += session.poller.now() - began
 
-    def _forget_rows(self) -> None:
-        self._rows = {}
+    def _forget_row_plans(self) -> None:
+        self._row_plans = {}
         self._size_slots()
 
     def _take_row_plans(self) -> None:
@@ -270,10 +280,10 @@ class Output:
         for key, (order, table) in list(plans.items()):
             spec = order.coupling.input
             if spec.output == self._name:
-                self._rows.pop(key, None)
+                self._row_plans.pop(key, None)
                 if table is not None:
                     packer = Packer(order.coupling, codec.decode(table.data, SendTable))
-                    self._rows[key] = _Rows(
+                    self._row_plans[key] = _RowPlan(
                         order.plan, spec.every, spec.lag, packer.capacity, packer.programs
                     )
                 self._size_slots()
@@ -281,11 +291,11 @@ class Output:
 
     def _size_slots(self) -> None:
         """A page costs nothing until it is written, so slots have room for rows from the start."""
-        piece, plans = self._writer.capacity, self._rows.values()
+        piece, plans = self._writer.capacity, self._row_plans.values()
         self._slots: dict[tuple[int, tuple[int, ...]], _Slot] = {}
-        self._rarer = [rows[:3] for rows in plans if rows.every != self.period]
-        self._extent = piece + sum(rows.capacity for rows in self._rows.values())
-        names = len(self._rows) + 2
+        self._rarer_plans = [rows[:3] for rows in plans if rows.every != self.period]
+        self._extent = piece + sum(rows.capacity for rows in self._row_plans.values())
+        names = len(self._row_plans) + 2
         needed = self._extent + _RECORD + _FOR_EACH_NAME * names
         self._slot_size = padded(max(needed, piece + piece // 2))
 

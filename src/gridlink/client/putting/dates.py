@@ -19,7 +19,7 @@ _MOST_LONGER = 3 * _DAY
 """By a quarter, but by no more than March is longer than February."""
 
 
-class Stamps:
+class DateCheck:
     """A date that never moves may be left over from the model's first state, and says nothing.
 
     One that moves is that of a record, which may lie as far from its put as from the record before
