@@ -10,10 +10,25 @@ import pytest
 from gridlink.client import admin
 from gridlink.launch.strays import send
 from gridlink.wire.folder import RunFolder
+from tests import harness
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, results, wait_until
 from tests.launch.runs import EVERY_STEP, STEPS, coupled, free_seeds, reads, start_machine
 from tests.launch.test_run_needs_evidence import LAGGING, only_the_viewer_is_left
+from tests.launch.test_voters import voters
+
+UNPROMOTED_ONCE_TOLD = """
+import os, sys
+
+if any("embedded_etcd" in word for word in sys.orig_argv):
+    from gridlink.cluster.store.etcd_http import Gateway
+
+    def call(self, path, *more, real=Gateway.call, **keywords):
+        is_held = path.endswith("/promote") and os.path.exists({!r})
+        return {{}} if is_held else real(self, path, *more, **keywords)
+
+    Gateway.call = call
+"""
 
 
 @pytest.fixture
@@ -77,6 +92,35 @@ def test_a_job_that_loses_two_voters_says_so_and_the_next_goes_on(start, keeps_c
     (run.path / "hold-ocean-6").unlink()
     results([start_machine(run, seeds, *each) for each in enumerate(shares(4))])
     assert reads(run, "atmosphere", 1)[-8:] == EVERY_STEP[4:]
+
+
+def test_a_job_that_loses_a_voter_beside_a_learner_says_so_and_the_next_goes_on(
+    start, tmp_path, monkeypatch
+):
+    """The coordinator is left, and sees two seeds' brokers."""
+    (site := tmp_path / "site").mkdir()
+    (site / "sitecustomize.py").write_text(UNPROMOTED_ONCE_TOLD.format(str(site / "told")))
+    monkeypatch.setattr(harness, "REPOSITORY", f"{site}:{harness.REPOSITORY}")
+    run, seeds, machines = start(coupled(True), shares(4))
+    at_step_6(run), voters((folder := RunFolder(run.path / "disk3")).path)
+
+    def seeds_now():
+        found = [each for each in admin.status(folder, PATIENCE).brokers if each.name != "m3"]
+        return sorted(found, key=lambda each: (each.coordinator, each.votes))
+
+    (site / "told").touch()
+    learner = int(seeds_now()[0].name[1:])
+    (log,) = (run.path / f"disk{learner}/logs").glob(f"*m{learner}*")
+    before, family = len(log.read_text()), psutil.Process(machines[learner].pid).children(True)
+    send([each for each in family if each.name() == "etcd"], signal.SIGKILL)
+    wait_until(lambda: "rejoining as a learner" in log.read_text()[before:])
+    wait_until(lambda: not seeds_now()[0].votes and admin.losses(folder, PATIENCE).quorum)
+    machines.pop(int(seeds_now()[1].name[1:])).destroy()
+    (run.path / "hold-ocean-6").unlink()
+    assert [each.wait() for each in machines] == [75] * 3, [each.output for each in machines]
+    (site / "told").unlink()
+    results([start_machine(run, seeds, *each) for each in enumerate(shares(4))])
+    assert reads(run, "atmosphere", 1)[-4:] == EVERY_STEP[8:]
 
 
 def test_all_machines_go_back_when_both_holders_of_a_shard_crash(start):

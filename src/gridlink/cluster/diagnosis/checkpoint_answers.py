@@ -17,6 +17,8 @@ class CheckpointAnswers:
         self._now, self._records, self._brokers, self._apart = env.now, records, brokers, apart
         self._longest = spec.stalled - spec.lost
         self._unanswered: dict[tuple[Peer, int], None] = {}
+        self._voters: list[str] = []
+        """As of when two last voted. In a stall none votes, so only this tells a learner apart."""
 
     def answer(self, peer: Peer, reply: m.Reply) -> None:
         def send() -> None:
@@ -28,18 +30,22 @@ class CheckpointAnswers:
 
     def tell_of_stall(self) -> None:
         """Once a second. A rank gives up `lost` after the last notice."""
-        if (seconds := self._stall()) > _STALL and self.has_quorum():
+        if self.has_quorum() and (seconds := self._stall()) > _STALL:
             text = f"the disks of the run's records have taken no write for {seconds:.0f} s."
             for peer, ticket in self._unanswered:
                 peer.send(m.Notice(ticket, text, aloud=False))
 
     def has_quorum(self) -> bool:
         """Records that take no writes have only stalled, for as long as most voters are here."""
+        brokers = self._brokers
+        seeds = [name for name, record in brokers.known.items() if record.card.seed]
+        voting = [n for n in seeds if (each := brokers.named(n)) and each.health.votes is not False]
+        if len(voting) >= (needed := min(2, len(seeds))):
+            self._voters = voting
         if (seconds := self._stall()) <= _STALL:
             return True
-        voters = [name for name, record in self._brokers.known.items() if record.card.seed]
-        present = sum(not self._brokers.missing(name) for name in voters)
-        return seconds < self._longest and (not self._apart or present >= min(2, len(voters)))
+        present = sum(not brokers.missing(name) for name in self._voters)
+        return seconds < self._longest and (not self._apart or present >= needed)
 
     def _stall(self) -> float:
         since = self._records.busy_since
