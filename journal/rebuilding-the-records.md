@@ -40,7 +40,12 @@ bytes whether or not the second job ran.
 | **Likewise, unless the broker with the newest copy was at work when it lost its coordinator** | Built. The refusal names the checkpoints, and `--go-back` accepts them |
 
 A broker cannot tell lost voters from a partition. So if the voters' side goes on alone behind one, and then loses every disk, `recover`
-still goes back without asking.
+still goes back without asking. It names the checkpoints that it has found, so that a user can notice.
+
+| Idea | Why it fails |
+| --- | --- |
+| Believe only a connection that was reset, and not one that fell silent | A lost chassis is silent too, so `failures/07` would be refused |
+| Note that the broker itself was frozen | It needs a threshold, and tells nothing of a partition |
 
 ## What stays open
 

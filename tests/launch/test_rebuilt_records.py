@@ -48,6 +48,7 @@ def begun(start_run, settings=""):
 def recover(seeded, machine=4, options=("--go-back",)):
     done = cli("recover", "--dir", seeded.folder(machine), *options)
     assert done.returncode == 0, done.stderr
+    return done.stderr
 
 
 def stop(seeded, *links):
@@ -78,7 +79,7 @@ def test_disks_whose_brokers_outlived_the_seeds_need_no_option(start_run):
     for link in (*links, air):
         link.abort()
     seeded.start(*range(5))
-    recover(seeded, options=())
+    assert "checkpoints: ocean at t=20." in recover(seeded, options=())
     assert [link.restart_time for link in ocean(seeded)] == [20, 20]
 
 

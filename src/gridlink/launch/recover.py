@@ -1,5 +1,6 @@
 """`gridlink recover`: the operator's word that the voters' lost disks will not come back."""
 
+import logging
 import socket
 import time
 from contextlib import suppress
@@ -7,15 +8,18 @@ from pathlib import Path
 
 from gridlink.client import admin
 from gridlink.client.net.caller import calling
+from gridlink.cluster.metadata import COMMON
 from gridlink.cluster.store.embedded_etcd.process import FOUNDING, REFUSAL, ask_to_found
 from gridlink.cluster.store.embedded_etcd.seat import read_note
-from gridlink.errors import ConfigError, PeerStalled, Timeout
+from gridlink.errors import ConfigError, GridlinkError, PeerStalled, Timeout
 from gridlink.launch import locks
 from gridlink.launch.broker_config import split_address
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.messages import Seated
 from gridlink.wire.seating import Seating, Voter
+
+log = logging.getLogger(__name__)
 
 _PATIENCE = 120.0
 _START = 20.0
@@ -42,6 +46,19 @@ def recover(folder: RunFolder, go_back: bool = False) -> None:
             if _run_of(disk) and "quorum" not in refusal:
                 raise ConfigError(f"Nothing was changed: {refusal}.")
     _rebuild(folder, go_back)
+    _name_checkpoints(folder)
+
+
+def _name_checkpoints(folder: RunFolder) -> None:
+    """A broker cannot tell lost voters from ones that went on behind a partition. A user may."""
+    with suppress(GridlinkError):  # The job may have ended.
+        records = admin.browse(folder, _START, COMMON).components.items()
+        if times := ", ".join(f"{n} at t={r.checkpoint}" for n, r in records if r.checkpoint):
+            log.warning(
+                "The brokers' copies have these checkpoints: %s. If the lost machines went on "
+                "alone, their later steps are gone.",
+                times,
+            )
 
 
 def _run_of(disk: Path) -> str:

@@ -3,6 +3,9 @@
 They may begin at different reads, as when one was killed just after a file appeared. And a stream
 may end for only some of them. So each posts its position. A position counts only once its rank has
 joined this job, and a rank removes its last one before it joins.
+
+It also leaves a sign with its pid, before it joins and whenever it posts. So a running rank whose
+sign never shows is in another folder.
 """
 
 import os
@@ -16,9 +19,12 @@ import msgspec
 from gridlink import Link
 from gridlink.apps.consumer import Consumer
 from gridlink.apps.polling import IN_BACKGROUND, interval
-from gridlink.errors import EndOfStream, PeerLost, PeerStalled, Timeout
+from gridlink.errors import ConfigError, EndOfStream, PeerLost, PeerStalled, Timeout
 from gridlink.status import RankStatus
 from gridlink.util.durable import make_folder
+
+_FIRST_LOOKS = 5.0
+"""Seconds between looks at the status, until it has shown that the ranks share the folder."""
 
 
 class _Position(msgspec.Struct):
@@ -36,10 +42,21 @@ class Ranks:
         """Whether the run seems to count this process no more. A get would say why."""
         for file in folder.glob(f"*.{consumer.name}.{consumer.own_rank}"):
             file.unlink(missing_ok=True)
+        self._seen: set[str] = set()
+        """Every name that the folder has had, since the archive may be moved away."""
+        self._unseen: set[str] | None = None
+        """The signs that were lacking at the last look."""
+        with suppress(OSError):  # `post` outwaits a full disk.
+            self._leave_sign()
 
-    def post(self, link: Link, unread: Mapping[str, int], ended: Collection[str]) -> None:
+    def _leave_sign(self) -> None:
         if not self._folder.exists():
             make_folder(self._folder)
+        (self._folder / self._sign(self._consumer.own_rank, os.getpid())).touch()
+        self._seen.update(os.listdir(self._folder))
+
+    def post(self, link: Link, unread: Mapping[str, int], ended: Collection[str]) -> None:
+        self._leave_sign()
         position = _Position(dict(unread), set(ended))
         self._file(link, link.rank).write_bytes(msgspec.json.encode(position))
 
@@ -54,7 +71,8 @@ class Ranks:
             return {rank: self._position(link, rank) for rank in awaited if rank != link.rank}
 
         run = self._consumer.run
-        is_due = time.monotonic() - self._asked > max(run.lost / 4, interval(run, IN_BACKGROUND))
+        rest = run.lost / 4 if self._unseen == set() else _FIRST_LOOKS
+        is_due = time.monotonic() - self._asked > max(rest, interval(run, IN_BACKGROUND))
         if is_due or any(
             p.unread.get(name, 0) > t or name in p.ended for p in positions().values()
         ):
@@ -65,7 +83,8 @@ class Ranks:
                 self._heed(name, t, [(statuses[rank], each) for rank, each in positions().items()])
 
     def _heed(self, name: str, t: int, others: list[tuple[RankStatus, _Position]]) -> None:
-        joined = [(rank, each) for rank, each in others if rank.state not in ("absent", "lost")]
+        away = self._elsewhere([rank for rank, _ in others])  # Their positions here are old.
+        joined = [(r, p) for r, p in others if r.state not in ("absent", "lost") and r not in away]
         self._passed[name] = max((each.unread.get(name, 0) for _, each in joined), default=0)
         if self.have_passed(name, t):
             return
@@ -74,6 +93,21 @@ class Ranks:
                 raise EndOfStream(f"it has ended for rank {rank.rank}.")
         if self._consumer.inputs is None:  # A guest's rank may be started again at leisure.
             self._refuse_to_outwait([rank for rank, _ in others])
+
+    def _elsewhere(self, others: list[RankStatus]) -> list[RankStatus]:
+        """It raises at a second look, by which a moved archive would have its signs again."""
+        with suppress(FileNotFoundError):
+            self._seen.update(os.listdir(self._folder))
+        signs = {self._sign(rank.rank, rank.pid): rank for rank in others if rank.pid}
+        before, lacking = self._unseen or set(), signs.keys() - self._seen
+        self._unseen = {sign for sign in lacking if signs[sign].state == "running"}
+        for rank in (signs[sign] for sign in sorted(before & lacking)):
+            raise ConfigError(
+                f"{rank.component} rank {rank.rank}, on {rank.host}, does not write into "
+                f"{self._folder.parents[1]}, so no file can be finished. Give all the ranks one "
+                "--out that they share, or use one rank: no read is lost."
+            )
+        return [signs[sign] for sign in self._unseen]
 
     def _refuse_to_outwait(self, others: list[RankStatus]) -> None:
         run, now = self._consumer.run, time.monotonic()
@@ -99,6 +133,9 @@ class Ranks:
         with suppress(FileNotFoundError, msgspec.DecodeError):  # It is being written.
             return msgspec.json.decode(self._file(link, rank).read_bytes(), type=_Position)
         return _Position()
+
+    def _sign(self, rank: int, pid: int) -> str:
+        return f"{pid}.{self._consumer.name}.{rank}"
 
     def _file(self, link: Link, rank: int) -> Path:
         return self._folder / f"{link.run_id}-{len(link.rewinds)}.{link.component}.{rank}"
