@@ -7,6 +7,7 @@ from random import Random
 
 from gridlink import errors
 from gridlink.client import admin
+from gridlink.wire import messages as m
 from gridlink.wire.sockets import SILENCE
 from tests.simulator import faults
 from tests.simulator.broker import Broker
@@ -67,7 +68,7 @@ def relaunch(world, key, seconds):
     world.faults.append("relaunch")
     world.ranks[key].kill()
     with suppress(errors.Timeout, errors.RunStopped):
-        admin.relaunch(world.folder, {key[0]: [key[1]]}, 5)
+        admin.tell(world.folder, m.Relaunch(1, {key[0]: [key[1]]}), 5)
     sleep(seconds)
     world.start_rank(key)
 

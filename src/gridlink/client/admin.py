@@ -205,11 +205,6 @@ def restart(
     return counts[component]
 
 
-def relaunch(folder: RunFolder, ranks: dict[str, list[int]], timeout: float = 1) -> None:
-    """Say that these ranks are being started again, so that nobody takes them for lost."""
-    tell(folder, m.Relaunch(1, ranks), timeout)
-
-
 def begin_job(folder: RunFolder, length: Interval, alone: bool, timeout: float) -> int:
     """The cut at which the job ends, or 0 if it goes on to `run.end`."""
     return int(_ask(folder, m.BeginJob(1, length, alone), timeout).time)

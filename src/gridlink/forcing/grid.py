@@ -1,6 +1,5 @@
 """The grid that a stand-in joins with: its mask and the axes of its vectors follow the files."""
 
-import logging
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
@@ -30,7 +29,6 @@ from gridlink.grids.grid import Grid, refused_file
 from gridlink.grids.polygons import vectors
 from gridlink.grids.portable import from_east
 
-log = logging.getLogger(__name__)
 MOST_LAYERS, MOST_VALUES = 20_000, 500_000_000
 """How much is read to find the mask: a few seconds' worth, since the other ranks are waiting."""
 

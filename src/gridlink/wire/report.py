@@ -22,9 +22,9 @@ class Failure(Struct, frozen=True, array_like=True):
     rank: int | None = None
     time: int | None = None
 
-    def error(self, prefix: str = "") -> errors.GridlinkError:
+    def error(self) -> errors.GridlinkError:
         kind = _KINDS.get(self.kind, errors.GridlinkError)
-        return kind(prefix + self.text, self.component, self.rank, self.time)
+        return kind(self.text, self.component, self.rank, self.time)
 
 
 _KINDS = {kind.__name__: kind for kind in errors.GridlinkError.__subclasses__()}

@@ -155,9 +155,9 @@ class File:
     def along(self, name: str, batch: slice) -> dict[str, slice]:
         return {self.dimensions(name)[0]: batch}
 
-    def integers(self, name: str, missing: int = -1, at: Mapping[str, slice] | None = None) -> Ints:
+    def integers(self, name: str, at: Mapping[str, slice] | None = None) -> Ints:
         values = self.numbers(name, at)
-        values[np.isnan(values)] = missing
+        values[np.isnan(values)] = -1
         if (values != np.rint(values)).any() or (abs(values) > 2**53).any():
             raise self.error(f'"{name}" must hold whole numbers.')
         return values.astype(np.int64)

@@ -100,11 +100,9 @@ def all_on_sphere(lon: Floats, lat: Floats) -> bool:
     )
 
 
-def steradians(
-    file: File, options: Options, name: str, area: Floats, radius: float = EARTH_RADIUS
-) -> Floats | None:
+def steradians(file: File, options: Options, name: str, area: Floats) -> Floats | None:
     """The values of an area variable on the unit sphere, or None if its units are not an area's."""
-    radius = options.radius or radius
+    radius = options.radius or EARTH_RADIUS
     units = spelling(file, name)
     if units in ("", "1", "none", "unitless"):
         return area if np.nansum(area) < 8 * np.pi else area / radius**2
