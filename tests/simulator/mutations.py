@@ -14,6 +14,7 @@ from gridlink.broker.sessions import Sessions
 from gridlink.client.direct import DirectSource, Sender
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.cluster.room_check import RoomCheck
 from gridlink.wire import messages as m
 from gridlink.wire.segment import Segment
 
@@ -127,8 +128,8 @@ def checkpoints_are_not_synced(real, far, peer, checkpoint, _):
         far._order(checkpoint, session)
 
 
-@around(RankRegistry, "_shortage")
-def no_storage_check(real, registry, component):
+@around(RoomCheck, "_shortage")
+def no_storage_check(real, check, component):
     return ""
 
 

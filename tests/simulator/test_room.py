@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridlink import errors
-from gridlink.cluster import rank_registry
+from gridlink.cluster import room_check
 from gridlink.config.spec import RunSpec
 from tests.simulator import faults
 from tests.simulator.clock import sleep
@@ -136,13 +136,13 @@ def test_a_closed_consumer_s_reads_count_until_its_producer_s_next_checkpoint():
 
 def test_a_run_that_was_let_in_before_is_only_warned():
     def story(world):
-        with patch.object(rank_registry, "worst_by_shard", lambda *_: Counter()):
+        with patch.object(room_check, "worst_by_shard", lambda *_: Counter()):
             after(world, OCEAN, "put", 3)
         for name, broker in list(world.brokers.items()):
             if broker.node.candidate and broker.node.candidate.coordinator:
                 faults.crash_broker(world, name, 0.5)
         finishes(world)
 
-    with patch.object(rank_registry.log, "warning") as warning:
+    with patch.object(room_check.log, "warning") as warning:
         on_disks(COPY // 2, hoarding(steps=40), story)
     assert "could fill a disk" in warning.call_args.args[0]

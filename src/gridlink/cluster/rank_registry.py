@@ -19,17 +19,15 @@ from msgspec.structs import replace
 from gridlink.cluster import jobs
 from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.cluster.room import Room, worst_by_shard
+from gridlink.cluster.room_check import RoomCheck
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config import runfile
-from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.coupling import couplings
 from gridlink.config.cuts import CANDIDATES, cut_period, cuts_apart
 from gridlink.config.spec import ComponentSpec
 from gridlink.errors import ConfigError
 from gridlink.plan import codec
 from gridlink.plan.footprint import Footprint, is_sound
-from gridlink.plan.summary import reads_kept
-from gridlink.plan.vectors_and_totals import todays_revision
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.records import (
@@ -90,13 +88,7 @@ class RankRegistry:
         self._closed_since: dict[tuple[str, int], int] = {}
         self._recalled: dict[tuple[str, int], int] = {}
         """The tick of the first restart that a rank's own supervisor has yet to answer."""
-        self._checked: dict[str, dict[str, int]] = records.load("checked/", dict[str, int])
-        """For each producer, the `max_behind` of its readers for which the disks had room."""
-        self._roomy: set[str] = set()
-        """The components that need no further check in this job."""
-        self._wiring: tuple[str, ...] = ()
-        self._worst = Counter[str]()
-        """What each shard may keep, with those producers and couplings."""
+        self._room = RoomCheck(view, records, brokers, self._change)
         self.joined_at = -inf
         """The last tick at which a rank of the run file began a life, or a shard had all of its."""
         self._unsettled: dict[str, int] = {}
@@ -236,7 +228,7 @@ class RankRegistry:
         if (name := self._place_of(admit)) not in view.components:
             if shortage := self._too_many_inputs(name, admit.spec):
                 return refusal(admit, shortage)
-            if shortage := self._guest_shortage(name, admit.spec):
+            if shortage := self._room.guest_shortage(name, admit.spec):
                 return refusal(admit, shortage)
             self._publish(
                 f"component/{name}", ComponentRecord(guest=admit.spec, history=view.run.history)
@@ -544,88 +536,19 @@ class RankRegistry:
             return self.fault(m.Fault(component, text))
         if record.registration == "open" and len(footprints) == len(record.shards):
             if is_sound(view.specs[component], list(footprints.values())):
-                self._seal(component)
+                self._room.seal(component)
             else:
                 self._change(component, registration="suspect")
 
     def review(self) -> None:
-        """A component that was refused for want of disk space is let in once there is some."""
-        for component, record in list(self._view.components.items()):
-            if (
-                record.registration == "sealed"
-                and not record.guest
-                and component not in self._roomy
-            ):
-                self._check_again(component, record)
-            refused = record.registration == "open" and record.fault
-            if refused and self._is_held(record) and not self._shortage(component):
-                self._seal(component)
-        self._note_cramped()
+        self._room.review()
         self._detach_closed_guests()
-
-    def _is_held(self, record: ComponentRecord) -> bool:
-        holders = [h for s in record.shards for h in self._view.placements[s].holders]
-        return all(map(self._brokers.alive, holders))
-
-    def _backlogs(self, component: str) -> dict[str, int]:
-        return {
-            key: coupling.input.max_behind
-            for key, coupling in self._view.couplings.items()
-            if coupling.producer == component and coupling.consumer in self._view.spec.components
-        }
-
-    def _note_room(self, component: str) -> None:
-        self._roomy.add(component)
-        if (backlogs := self._backlogs(component)) != self._checked.get(component, {}):
-            self._checked[component] = backlogs
-            self._records.write(f"checked/{component}", backlogs)
-
-    def _check_again(self, component: str, record: ComponentRecord) -> None:
-        """Only a `max_behind` that was raised between jobs is refused: the rest has run before."""
-        checked, shortage = self._checked.get(component, {}), ""
-        if any(now > checked.get(key, now) for key, now in self._backlogs(component).items()):
-            placed = all(self._view.placements[shard].holders for shard in record.shards)
-            shortage = self._shortage(component)
-            if not (shortage or (placed and self._is_held(record))):
-                return
-        elif not (record.fault or self._is_held(record)):
-            return
-        elif warning := self._shortage(component):
-            log.warning("this run could fill a disk: %s", warning)
-        if not shortage:
-            self._note_room(component)
-        if bool(shortage) != bool(record.fault):
-            self._change(component, fault=shortage)
-
-    def _seal(self, component: str) -> None:
-        self._detach_greedy_guests(component)
-        if not (shortage := self._shortage(component)):
-            self._note_room(component)
-        self._brokers.changed = True
-        registration = "open" if shortage else "sealed"
-        self._change(
-            component, registration=registration, fault=shortage, revision=todays_revision()
-        )
 
     def fault(self, fault: m.Fault) -> None:
         if not self._view.components[fault.component].fault:
             self._change(
                 fault.component, registration="suspect", fault=fault.text, fault_kind=fault.kind
             )
-
-    def _shortage(self, component: str, readers: Collection[Coupling] | None = None) -> str:
-        """Of the disks that hold its puts, beside those of the components that were let in."""
-        view = self._view
-        if not view.specs[component].outputs:
-            return ""
-        readers = view.couplings.values() if readers is None else readers
-        worst = worst_by_shard(view, {component, *self._let_in()}, readers)
-        text = Room(view, self._brokers, worst).shortage(view.footprints[component])
-        return text and f"for {component}'s consumers, {text}"
-
-    def _let_in(self) -> list[str]:
-        records = self._view.components
-        return [n for n in self._view.spec.components if records[n].registration == "sealed"]
 
     def _too_many_inputs(self, name: str, spec: ComponentSpec) -> str:
         """The guest itself has counted the run file's, but cannot know the other guests'."""
@@ -637,42 +560,6 @@ class RankRegistry:
             f"{runfile.MAX_COUPLING_BYTES >> 20} MiB to describe, since each lists all its "
             "output's fields. Detach a guest, or read through fewer inputs."
         )
-
-    def _guest_shortage(self, name: str, spec: ComponentSpec) -> str:
-        """Where the run itself may outgrow a disk, the guest answers only for its own reads."""
-        view = self._view
-        wired = couplings(view.spec.components | {name: spec}).values()
-        own = [coupling for coupling in wired if coupling.consumer == name]
-        for producer in sorted({coupling.producer for coupling in own} & {*self._let_in()}):
-            others = () if self._shortage(producer) else view.couplings.values()
-            if shortage := self._shortage(producer, [*others, *own]):
-                return shortage
-        return ""
-
-    def _detach_greedy_guests(self, component: str) -> None:
-        """One that attached before the size of a step was known must not keep a model out."""
-        view = self._view
-        readers = view.couplings.values()
-        early = [c for c in readers if c.producer == component and view.is_guest(c.consumer)]
-        if early and not self._shortage(component, [c for c in readers if c not in early]):
-            for coupling in sorted(early, key=reads_kept, reverse=True):
-                if shortage := self._shortage(component):
-                    log.warning("the guest %s is detached: %s", coupling.consumer, shortage)
-                    self._change(coupling.consumer, detached=True)
-
-    def _note_cramped(self) -> None:
-        """A machine stays so until it has the room, or the need falls. Or copies would return."""
-        view, brokers, producers = self._view, self._brokers, self._let_in()
-        if (wiring := (*producers, *view.couplings)) != self._wiring:
-            worst = worst_by_shard(view, producers, view.couplings.values())
-            if worst.total() < self._worst.total():
-                brokers.cramped = {}
-            self._wiring, self._worst = wiring, worst
-        room = Room(view, brokers, self._worst)
-        still = {name: need for name, need in brokers.cramped.items() if room.size(name) < need}
-        cramped = room.cramped() | still
-        brokers.changed |= cramped.keys() != brokers.cramped.keys()
-        brokers.cramped = cramped
 
     def _settle(self, component: str, ranks: Ranks, rank: int, shard: str) -> None:
         self._unsettled[component] = (self._unsettled.get(component) or ranks.shards.count("")) - 1
