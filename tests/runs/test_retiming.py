@@ -170,6 +170,18 @@ def test_an_edit_that_would_drop_an_open_mean_is_refused(story):
         edit(run, text(10, {"in": {"reduce": "max", "every": 100}})).up()
 
 
+def test_so_is_one_whose_period_would_give_an_open_mean_another_weight(story):
+    before = text(10, {"in": MEAN | {"every": 50, "lag": 20}})
+    after = text(20, {"in": MEAN | {"every": 80, "lag": 20}})
+    job(run := story(before), 120)
+    run.down()
+    with pytest.raises(ConfigError, match="holds 30 s, which would count as 20 s"):
+        edit(run, after).up()
+    job(edit(run, before).up(), 180)
+    run.down()
+    assert job(edit(run, after).up(), 300) == {"in": [(240, 140, 220, (155 * 2 + 200 * 3) / 5)]}
+
+
 def test_so_is_one_whose_next_window_would_begin_before_the_run(story):
     job(run := story(before := text(10, {"in": MEAN | {"every": 10}})), 60)
     run.down()

@@ -120,6 +120,8 @@ class Retiming:
                     first = min(round_up(period, begin), unput if origin is None else last)
                 saved = _Saved(origin, (first, last))
                 is_sound = first <= last and (origin is None or first < unput)
+                if is_sound and origin is not None and last >= unput:
+                    _refuse_other_weight(old, (begin, end), new, (first, unput - period))
             else:
                 near = (
                     t for t, (s, _) in unread.items() if s - period < last < s + old.output.every
@@ -167,3 +169,16 @@ def _begin_alike(old: Coupling, put: int, new: Coupling, other: int) -> bool:
     """Whether each put ends its period, and those begin together. Any other begins at its time."""
     begins = old.stands_for(put, put)[0], new.stands_for(other, other)[0]
     return begins[0] == begins[1] < min(put, other)
+
+
+def _refuse_other_weight(
+    old: Coupling, had: tuple[int, int], new: Coupling, puts: tuple[int, int]
+) -> None:
+    """A saved total counts as these new puts. So they must begin when it does, or last as long."""
+    (a, b), (c, d) = old.stands_for(*had), new.stands_for(*puts)
+    is_exact = a == c or b - a == d - c or old.output.every == new.output.every
+    if new.input.reduce == "mean" and not is_exact:
+        raise ConfigError(
+            f"the open mean of {new.key} holds {b - a} s, which would count as {d - c} s under the "
+            "new period. Make the edit after a later job, or give the edited input a new name."
+        )
