@@ -240,6 +240,15 @@ CASES = [
     flaw("offers", "file_lacks_offers", "each disk"),
     flaw("offers", "file_lacks_landing", "each disk"),
     flaw("offers", "either_disk_prevails", "both disks"),
+    # Rule 27, and rule 19's last write
+    Case("between", "between", "CUT=4"),
+    Case("between", "between_in_memory", "CUT=5 SYNCED=false"),
+    Case("between", "cut_at_a_put", "CUT=3"),
+    Case("between", "every_put", "PERIOD=1"),
+    flaw("between", "position_unawaited", "more than one read"),
+    flaw("between", "put_before_position", RELEASED, "CUT=5 SYNCED=false"),
+    flaw("between", "past_by_puts", RELEASED),
+    flaw("between", "release_by_ask", RELEASED, "PERIOD=1"),
     # Rule 26
     Case("backlog", "backlog", "BROKERS=4 STEPS=2"),
     Case("backlog", "longer_backlog", "BROKERS=3 STEPS=3"),

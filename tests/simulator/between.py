@@ -30,25 +30,37 @@ def simulate(seed, trace=None, harsh=False, dense=False):
     """Raises on any breach, and returns the world. With odd seeds, the models recover together."""
     scenario, random = scenario_of(seed, harsh), Random(f"between {seed}")
     scenario = with_density(scenario, random) if dense else scenario
-    if seed % 2:
-        world = Supervised(_seldom_put(recovering_together(scenario, random), random), seed, trace)
-        world._model, referee, nemesis = _InexactModel, _Historian, Crasher
+    scenario = recovering_together(scenario, random) if seed % 2 else scenario
+
+    def reading():
+        rules, lags = random.sample(RULES, random.randint(1, 3)), random.choice([0, 0, 1])
+        return rules, lags, lags + random.choice([1, 2, 4])
+
+    scenario = seldom_put(scenario, random.choice([2, 3, 4]), reading)
+    scenario.holes, scenario.guest = random.choice([0, 0.3]), None
+    nemesis = Crasher if seed % 2 else Nemesis
+    return world_of(scenario, seed, trace).play(lambda world: nemesis(world).run(harsh))
+
+
+def world_of(scenario, seed, trace=None):
+    if scenario.run.recovers_together:
+        world = Supervised(scenario, seed, trace)
+        world._model, referee = _InexactModel, _Historian
     else:
-        world = World(_seldom_put(scenario, random), seed, trace, _Model)
-        referee, nemesis = _Referee, Nemesis
+        world, referee = World(scenario, seed, trace, _Model), _Referee
     world.referee = referee(scenario, world.referee._copies)
-    return world.play(lambda world: nemesis(world).run(harsh))
+    return world
 
 
-def _seldom_put(scenario, random):
-    period = random.choice([2, 3, 4])
+def seldom_put(scenario, period, reading):
+    """`reading` gives a reader's rules, its lag in puts, and its `max_behind`."""
 
     def changed(name, spec):
         if name == "ocean":
             inputs = {key: replace(read, every=period) for key, read in spec.inputs.items()}
             output = replace(spec.outputs[OUTPUT], every=period, ahead=True)
             return replace(spec, outputs={OUTPUT: output}, inputs=inputs)
-        rules, lags = random.sample(RULES, random.randint(1, 3)), random.choice([0, 0, 1])
+        rules, lags, max_behind = reading()
         read = replace(
             spec.inputs[INPUT],
             fields={FIELD * n: ReadField(source=FIELD, between=r) for n, r in enumerate(rules, 1)},
@@ -56,13 +68,12 @@ def _seldom_put(scenario, random):
             read_every=1,
             reduce="instant",
             lag=lags * period,
-            max_behind=lags + random.choice([1, 2, 4]),
+            max_behind=max_behind,
         )
         return replace(spec, inputs={INPUT: read})
 
     components = {name: changed(name, spec) for name, spec in scenario.run.components.items()}
     scenario.run = replace(scenario.run, components=components)
-    scenario.holes, scenario.guest = random.choice([0, 0.3]), None
     return scenario
 
 

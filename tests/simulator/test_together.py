@@ -13,10 +13,12 @@ from gridlink.broker.state import cuts
 from gridlink.broker.state.shard_state import ShardState
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.spec import RunSpec
+from gridlink.wire import messages as m
 from tests.simulator import faults, mutations, together
 from tests.simulator.clock import Breach, sleep, until
 from tests.simulator.histories import _QUIET
 from tests.simulator.scenario import Scenario, component
+from tests.simulator.scripting import AIR, ARCHIVE, OCEAN, after
 
 FAULTS = ["crash", "pause", "power cut", "model", "restart alone", "both holders"]
 
@@ -110,6 +112,41 @@ def test_random_faults_break_no_promise(first):
     """See one with: python -m tests.simulator --first SEED --trace --together"""
     for seed in range(first, first + 10):
         together.simulate(seed)
+
+
+def test_a_power_cut_hides_no_get_past_the_cut_whose_read_was_released():
+    """The reader's disks stall at the cut. Its next get but one asks for a read all the same."""
+    components = {
+        "ocean": component(1, checkpoint_every=4),
+        "air": component(1, "ocean", produces=False, checkpoint_every=4, lag=2, max_behind=8),
+        "archive": component(2, "ocean", produces=False),
+    }
+    run = RunSpec(components=components, durability="disk")
+    homes = {OCEAN: "b0", ARCHIVE: "b1", ("archive", 1): "b2", AIR: "b3"}
+    scenario = Scenario(run, homes, steps=10, pace=0.02)
+
+    def script(world):
+        world.start()
+        ocean = after(world, OCEAN, "put", 3, pause=True)
+        after(world, AIR, "get", 4)
+        holders = world.brokers["b3"], world.brokers[world.placements()["b3"].far.name]
+        for broker in holders:
+            broker.disk.stuck = True
+        faults.on_message(world, lambda _, sent: isinstance(sent, m.Get) and sent.time == 5, 1)
+        sleep(0.1)
+        reader = holders[0].node.replicas["b3"].role.readers["air.in"]
+        holders[0].later(0, lambda: reader.cursors.report(reader.cursors.unread()))  # as it may
+        sleep(0.4)
+        ocean.resume()
+        after(world, OCEAN, "checkpoint", 4, pause=True)
+        assert world.records("").last_cut() == 4
+        for broker in holders:
+            broker._writes.clear()  # None of them reaches its disk.
+            broker.disk.stuck = False
+        faults.power_cut(world, 1)
+        world.finish()
+
+    together.Supervised(together.recovering_together(scenario, Random(0)), 0).play(script)
 
 
 MISSING_RULES = {

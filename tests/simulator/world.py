@@ -257,7 +257,14 @@ class World:
         if self.referee.specs[rank.key[0]].checkpoint_every:
             peers = [key for key in self.ranks if key[0] == rank.key[0]]
             session = rank.link._session
-            until(lambda: self.beyond or session.fatal or self.referee.all_closing(peers), 1e9, 0.1)
+
+            def may_end():
+                is_dropped = rank.key[0] in self.detached and any(
+                    self.ranks[k].error for k in peers
+                )
+                return self.beyond or session.fatal or is_dropped or self.referee.all_closing(peers)
+
+            until(may_end, 1e9, 0.1)
 
     def happened(self, rank, call, time):
         self.note(f"{rank} {call} {time}")

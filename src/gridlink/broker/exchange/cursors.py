@@ -272,6 +272,11 @@ class CursorReporter:
     def report(self, unread: Mapping[int, int]) -> None:
         name, members = self._coupling.name, self.members
         kept = {rank: member.cursors[name].kept for rank, member in members.items()}
+        if self._is_synced and self._coupling.together:
+            # Until the read that was asked for is made, no disk need know of the one before.
+            for rank, member in members.items():
+                if kept[rank] == member.cursors[name].unread > self._coupling.first:
+                    kept[rank] -= self._coupling.input.every
         if self._coupling.input.read_every:
             kept = {rank: self._coupling.needed_with(read) for rank, read in kept.items()}
         closed = {rank: member.closed for rank, member in members.items()}

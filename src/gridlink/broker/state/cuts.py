@@ -11,6 +11,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from gridlink.broker.state.cursor import Cursor
 from gridlink.broker.state.rank_state import OutputState, RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import PENDING, pending_cuts
@@ -95,8 +96,15 @@ def is_past(couplings: Mapping[str, Coupling], component: str, member: RankState
     return (
         member.checkpoint > cut
         or any(each.next >= each.boundary(cut) + each.period for each in member.streams.values())
-        or any(coupling and cursor.unread > coupling.unread_at(cut) for coupling, cursor in wired)
+        or any(coupling and _has_got(coupling, cursor, cut) for coupling, cursor in wired)
     )
+
+
+def _has_got(coupling: Coupling, cursor: Cursor, cut: int) -> bool:
+    """At the cut or later. A get between puts may make no read."""
+    every = coupling.input.read_every
+    is_between = bool(every and cursor.early > round_up(every, cut))
+    return is_between or cursor.unread > coupling.unread_at(cut)
 
 
 def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState, cut: int) -> None:

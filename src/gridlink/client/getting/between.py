@@ -15,6 +15,7 @@ from gridlink.client.getting.confirmation import Confirmation
 from gridlink.client.getting.input import Input, deadline_of
 from gridlink.client.getting.merged_input import MergedInput
 from gridlink.client.getting.read_cursor import ReadCursor, ReadReceipt
+from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
 from gridlink.config.coupling import BetweenCoupling
 from gridlink.config.meaning import is_bearing
@@ -36,6 +37,7 @@ class ModelCursor(ReadCursor):
         unhad = served.offered - coupling.input.lag
         self.offered = max(self.early, min(served.offered, first), coupling.first_needing(unhad))
         self.finished = min(self.early, served.finished)
+        self._told: PendingCall[m.Okay] | None = None
 
     @property
     def made_before(self) -> int:
@@ -66,6 +68,16 @@ class ModelCursor(ReadCursor):
         """This life's first get has taken a put."""
         self._unread = time
         self.tell(time, early=True)
+
+    def tell(self, unread: int, notes: bool = False, early: bool = False) -> PendingCall[m.Okay]:
+        self._told = super().tell(unread, notes, early)
+        return self._told
+
+    def await_holders(self, read: int, deadline: float) -> None:
+        """Until both have this position, which is all that a new life and a cut go by."""
+        if (told := self._told) is not None and told.reply is None:
+            poll = self._session.poll(self._name, read)
+            self._session.wait_until(told, None, deadline, poll=poll, keeps=True)
 
     def take_back(self, time: int) -> None:
         self.next = self.next and min(self.next, time)
@@ -108,13 +120,10 @@ class BetweenInput:
         session, name, served = self._session, self.coupling.name, self.served
         self.cursor.check(time, deadline := deadline_of(began, timeout))
         before, last = self.coupling.served_reads(time)
-        if last in self._held and before in self._held:
+        if not (unheld := sorted({before, last} - self._held.keys())):
             self._confirmation.ask(name, last)
-            frame = self._frame(time, before)
-            self._confirmation.wait(began, deadline, session.poll(name, last))
-            del session.polls[name]
-            return frame
-        for read in sorted({before, last} - self._held.keys()):
+        for read in unheld:
+            self.cursor.await_holders(read, deadline)  # To ask for a read releases an earlier one.
             frame = served.fetch(read, began, timeout)
             words, at, unread = served.commit(read)
             words[at] = unread
@@ -122,7 +131,12 @@ class BetweenInput:
                 self.cursor.begin_at(time)
             self._held = {t: each for t, each in self._held.items() if t >= before} | {read: frame}
             self._lines = {}
-        return self._frame(time, before)
+        frame = self._frame(time, before)
+        self.cursor.await_holders(last, deadline)
+        if not unheld:
+            self._confirmation.wait(began, deadline, session.poll(name, last))
+        session.polls.pop(name, None)
+        return frame
 
     def commit(self, time: int) -> ReadReceipt:
         self.cursor.passed_initial(receipt := ([0], 0, time + self.coupling.input.every))

@@ -10,6 +10,9 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import RunFolder
 
+_MOST_BACKOFF = 8
+"""Times the first patience. The next attempt may be the only one that can be answered."""
+
 
 class Caller:
     def __init__(self, poller: Poller) -> None:
@@ -44,7 +47,7 @@ class Caller:
 
         It waits longer each time for a broker that is slow, and `pause` after one that is gone.
         """
-        deadline = time.monotonic() + timeout
+        deadline, most = time.monotonic() + timeout, _MOST_BACKOFF * patience
         for attempt in count(1):
             if (left := deadline - time.monotonic()) <= 0:
                 return
@@ -52,7 +55,7 @@ class Caller:
             if self.wait(min(left, patience)):
                 return
             if self.open:
-                patience *= 1.5
+                patience = min(1.5 * patience, most)
             else:
                 time.sleep(pause)
 
