@@ -16,8 +16,8 @@ input, with two differences. They keep one more read, since a new process needs 
 begins between two puts begins at the earlier read.
 
 The model's own position is told as that of an `initial` file's reads is, so there is no new message. It is told after
-the get, and may be lost with a machine. `frame.repeated` therefore goes by the puts that were taken, and errs towards
-true. A write in each get would make it exact, at the price of a disk's latency on one machine.
+the get, and the next get [waits until both holders have it](bugs/between-restarts-under-harsh-faults.md). `frame.repeated` goes
+by the puts that were taken, and errs towards true.
 
 ## The put at a cut
 

@@ -48,6 +48,8 @@ CASES = [
     Case("trace", "trace", "BAD_DISKS=2"),
     Case("take_back", "take_back", "LIVES=3 INTERRUPTS=2"),
     Case("take_back", "take_back_synced", "LIVES=3 INTERRUPTS=1 SYNCED=true"),
+    Case("take_back", "take_back_dropped", "LIVES=2 DROPS=1"),
+    Case("take_back", "take_back_on_disk", "LIVES=3 READS=2 SYNCED=true DISKS=true"),
     Case("together", "together", "FAULTS=2"),
     Case("together", "together_short_lag", "FAULTS=2 PERIOD=2 LAG=1"),
     Case("together", "together_detach", "FAULTS=1 STEPS=5 PERIOD=2 LAG=1 DETACH=true"),
@@ -155,6 +157,8 @@ CASES = [
     flaw("take_back", "receipt_unsent", "doubt ends"),
     flaw("take_back", "confirms_no_receipt", "more than one read", "SYNCED=true"),
     flaw("take_back", "successor_unmarks", "without its mark"),
+    flaw("take_back", "dropped_is_dead", "without its mark", "DROPS=1"),
+    flaw("take_back", "repeat_by_cursor", "without its mark", "SYNCED=true DISKS=true"),
     flaw("get", "confirms_no_offer", "without its mark"),
     flaw("get", "join_forgets_offer", "without its mark", "READS=2 LIVES=3 RETRIES=0"),
     flaw("get", "returns_unnoted", "without its mark", "READS=2 LIVES=3 RETRIES=0"),
@@ -240,7 +244,7 @@ CASES = [
     flaw("offers", "file_lacks_offers", "each disk"),
     flaw("offers", "file_lacks_landing", "each disk"),
     flaw("offers", "either_disk_prevails", "both disks"),
-    # Rule 27, and rule 19's last write
+    # Rule 27, and a synced shard's release in rule 19
     Case("between", "between", "CUT=4"),
     Case("between", "between_in_memory", "CUT=5 SYNCED=false"),
     Case("between", "cut_at_a_put", "CUT=3"),

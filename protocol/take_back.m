@@ -5,13 +5,15 @@
 type Flaw: enum {
   none, no_receipt, successor_silent, interrupt_untold, seal_keeps_note,
   dead_rank_heard, credit_by_note, cursor_is_receipt, note_is_receipt, receipt_unsent,
-  confirms_no_receipt, successor_unmarks };
+  confirms_no_receipt, successor_unmarks, dropped_is_dead, repeat_by_cursor };
 
 const FLAW: none; READS: 3; LIVES: 3; FAILOVERS: 1; INTERRUPTS: 1; POLLS: 1;
   DEPTH: 3; SYNCED: false;
+  DROPS: 0;        -- of a living rank's connection, by near
+  DISKS: false;    -- whether to follow what a synced shard would know after a power cut
 
 type
-  Count: 0..READS + 1;  Life: 0..LIVES;  Attachment: 0..LIVES + FAILOVERS + INTERRUPTS;
+  Count: 0..READS + 1;  Life: 0..LIVES;  Attachment: 0..LIVES + FAILOVERS + INTERRUPTS + DROPS;
   Cursor: record
     kept, unread, reach: Count;
     in_doubt: boolean;                 -- the get before `unread` is not known to have returned
@@ -21,6 +23,7 @@ type
   Entry: record
     kind: Kind; time: Count; notes: boolean; author: Attachment; life: Life;
     sure: boolean;                     -- that the get returned, or that no life's did if it is taken back
+    unsynced: boolean;
   end;
   Queue: array [0..DEPTH] of Entry;
 
@@ -34,7 +37,10 @@ var
   life: Life;  attachment: Attachment;
   words: array [Attachment] of record shared: boolean; noted, returned: Count; end;
   wire, log: Queue;                    -- from the rank to far, and from far to near
-  far, near: Cursor;
+  far, near, disk: Cursor;
+  advance: Count;                      -- on the disks: the read, plus one, that needs no further write
+  last_get: Count;                     -- at far: its time plus one, if the attachment's last call was one
+  drops: 0..DROPS;
   session, watched: Attachment;        -- near's
   ended: boolean;                      -- near has seen the watched attachment's connection end
   heard: Life;  heard_at: Count;
@@ -74,7 +80,7 @@ procedure pop(var q: Queue; var e: Entry); begin
 end;
 
 procedure send(kind: Kind; time: Count; notes: boolean); var e: Entry; begin
-  e.kind := kind; e.time := time; e.notes := notes; e.author := attachment;
+  e.kind := kind; e.time := time; e.notes := notes; e.author := attachment; e.unsynced := false;
   e.life := kind = JOIN ? 0 : life;
   e.sure := kind = TAKE_BACK ? (time >= rank.offered | FLAW = successor_unmarks) : (kind = READ_DONE & rank.phase != TOLD);
   if rank.attached then push(wire, e); end;
@@ -138,6 +144,7 @@ startstate begin
   clear rank; clear words; clear wire; clear log; clear far; clear near;
   life := 0; attachment := 0; session := 0; watched := 0; ended := false; heard := 0;
   heard_at := 0; passed_on := 0; returned := 0; in_doubt := false; unknowable := false; finished := false;
+  clear disk; advance := 0; last_get := 0; drops := DROPS;
   failovers := FAILOVERS; interrupts := INTERRUPTS; polls := POLLS;
 end;
 
@@ -146,7 +153,7 @@ end;
 ruleset beside_near: boolean do
   rule "the rank attaches" !rank.attached & (rank.phase = DEAD | rank.phase = IDLE) ==> begin
     if rank.phase != DEAD then end_session(); elsif !ended then unknowable := unknowable | in_doubt; end;
-    clear wire;
+    clear wire; last_get := 0;
     attachment := attachment + 1; session := attachment;
     for a: Attachment do if a != watched then clear words[a]; end; end;
     rank.attached := true; words[attachment].shared := beside_near; rank.cursor_saved := false;
@@ -206,9 +213,23 @@ rule "the rank is killed" rank.phase != DEAD & rank.phase != JOINING & life < LI
 
 rule "near sees the connection end" session > 0 & rank.phase = DEAD ==> begin end_session(); end;
 
+-- The rank learns of it only when it next waits, so a get that has noted its read goes on.
+rule "near drops the connection" drops > 0 & session > 0 & rank.phase != DEAD & rank.phase != JOINING ==> begin
+  drops := drops - 1; rank.attached := false;
+  if FLAW = dropped_is_dead then end_session(); else session := 0; end;
+end;
+
+function has_asked(time: Count): boolean; begin
+  return (time < far.kept | (time = far.kept & time = far.unread)) & far.reach = far.kept + 1;
+end;
+
 rule "far takes a call" wire[0].kind != EMPTY & log[DEPTH].kind = EMPTY ==> var e: Entry; begin
   pop(wire, e);
   if e.kind = JOIN then e.time := far.kept; end;
+  if DISKS then
+    e.unsynced := e.kind = GET & has_asked(e.time) & (last_get = e.time + 1 | FLAW = repeat_by_cursor);
+    last_get := e.kind = GET ? e.time + 1 : 0;
+  end;
   apply(far, e);
   if e.kind != NOTE then push(log, e); end;
 end;
@@ -252,6 +273,10 @@ end;
 ruleset trusts: boolean do
   rule "near applies an entry" log[0].kind != EMPTY & (trusts | log[0].kind = JOIN) ==> var e: Entry; begin
     pop(log, e); apply(near, e);
+    if DISKS & !e.unsynced then
+      apply(disk, e);
+      if e.notes then advance := most(advance, e.time + 1); end;
+    end;
     if e.kind = TAKE_BACK then
       if noted() = e.time + 1 then take_note(); watched := 0; ended := false; end;
       if e.time = returned & e.author = attachment then in_doubt := false; unknowable := false; end;
@@ -279,6 +304,7 @@ ruleset from_near: boolean do
       far := near;
     else near := far;
     end;
+    if DISKS then disk := near; end;
     clear wire; clear log; session := 0; watched := 0; ended := false; heard := 0;
     heard_at := 0; passed_on := 0; rank.attached := false;
     if rank.phase = JOINING then rank.phase := DEAD; end;
@@ -286,6 +312,8 @@ ruleset from_near: boolean do
 end;
 
 invariant "what a life needs is kept" near.kept <= returned & far.kept <= returned;
+
+invariant "no power cut repeats a read without its mark" DISKS -> most(disk.offered, advance) >= returned;
 
 invariant "no put passes max_behind" awaited() <= returned | unknowable;
 
