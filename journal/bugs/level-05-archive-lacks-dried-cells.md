@@ -16,3 +16,6 @@ cells is now settled for each seam.
 With a method that takes a neighbour's value, such as `nearest`, the file at the edit also has such values for the time that a cell was dry.
 
 **Test.** `tests/apps/test_archive_of_a_moving_coast.py`.
+
+**The fix's own bug.** The next plain job's archiver was refused. It looked for its wider grid only in a carryover, which `down` removes.
+It now asks the run. The tests had given `--remask` or an edit to every job that followed.

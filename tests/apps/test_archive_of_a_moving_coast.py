@@ -111,6 +111,14 @@ def test_a_mean_has_the_cells_that_dried_during_it_and_the_next_does_not(start_r
     np.testing.assert_allclose(first.cell_area[1:, :3], areas[1:, :3])
 
 
+def test_the_plain_jobs_after_a_remask_that_dried_cells_go_on(start_run):
+    run = start_run(DAILY.replace('"1d", reduce', '"3d", reduce'), up=False)
+    for day, sea in enumerate([LAT >= 20, LAT == 10, LAT == 10]):
+        one_day(run, sea, cells=INDEX[sea], remask=day == 1)
+    found = xarray.load_dataset(run.dir / "archive/sea_2030-02-01.nc")
+    np.testing.assert_allclose(found.v_fraction[0, :, 0] * 3, [0, 2, 1, 1], rtol=1e-6)
+
+
 def test_a_month_has_the_cells_of_a_rank_that_dries_in_it(start_run):
     halves = DAILY.replace(str(DAY), '"12h"').replace('_every = "1d"', '_every = "12h"')
     run = start_run(halves, up=False)

@@ -1,7 +1,8 @@
 """Cells that the source has masked since the archiver last joined on its grid.
 
 A consumer's mask holds from its next read, but saved puts keep theirs. So the archiver joins with
-those cells too, and masks them itself in each read that has no such put.
+those cells too, and masks them itself in each read that has no such put. Later jobs must join
+with the same cells, until the next `--remask`.
 """
 
 import numpy as np
@@ -17,11 +18,11 @@ def with_dried(
 ) -> tuple[Grid, Grid, Bools | None]:
     """The grid to join with; the one that the files show, which places those cells; and which."""
     handle, who, unchanged = consumer.handle, consumer.name, (grid, shown, None)
-    digests = handle.stored_grids(who).get(name) if handle.carried_spec(who) else None
+    digests = handle.stored_grids(who).get(name) if consumer.inputs is None else None
     if not digests or grid.digest in digests:
         return unchanged
-    old, now = handle.stored_cells(who)[name], grid.cells()
-    if not _are_alike(old, now) or not (dried := old.mask & ~now.mask).any():
+    old, now = handle.stored_cells(who).get(name), grid.cells()
+    if not (old and _are_alike(old, now) and (dried := old.mask & ~now.mask).any()):
         return unchanged
     reads = (each.input for each in consumer.couplings.values() if each.input.grid == name)
     if handle.may_remask(who) and not any(read.seams for read in reads):
