@@ -199,8 +199,8 @@ class Place:
         if read.reduce != "mean" or not divides(read.every, DAY) or offset % read.every:
             raise ConfigError(
                 f"{self.coupling.key}: monthly means are made of means that tile each day from "
-                'midnight. Give the input reduce = "mean" and every = "1d", and start the run at '
-                "midnight."
+                'midnight. Give the input reduce = "mean", every = "1d", and a lag of 0 or of its '
+                "output's period, and start the run at midnight."
             )
 
     def _work_folder(self, content: str) -> Path:
