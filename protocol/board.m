@@ -10,28 +10,28 @@ const FLAW: none; READS: 3; POSTINGS: 4; BUFFERS: 2; ASK: 0; PENDING: 1; READY: 
 
 type
   Time: 0..READS;  Read: 1..READS;  Buffer: 1..BUFFERS;  State: ASK..READY;
-  Stamp: record serial: 0..3 * POSTINGS; state: State; end;
+  Tag: record serial: 0..3 * POSTINGS; state: State; end;
 
 var
-  line: record time: Time; stamp: Stamp; place: 0..BUFFERS; end;   -- shared
+  line: record time: Time; tag: Tag; place: 0..BUFFERS; end;   -- shared
   bytes: array [Buffer] of Time;         -- the read whose bundle is there, or 0 for anything else
   word_open: boolean;
   pin: Time;                             -- the read that the rank builds straight into `out`
   spared: array [Buffer] of Time;        -- near keeps it while that read is pinned
-  phase: enum {DOWN, TIMED, POSTED, ENTERED, STAMPED, BOARD_FREED};   -- near's
+  phase: enum {DOWN, TIMED, POSTED, ENTERED, TAGGED, BOARD_FREED};   -- near's
   holds: array [Buffer] of boolean;  postings: 0..POSTINGS;  serial: 0..3 * POSTINGS;
   rank: record
-    step: enum {STAMP, TIME, PLACE, FIRST_HALF, SECOND_HALF, LOOK_AGAIN, NOTE, PINNED, LOOKED, CERTAIN};
-    next: Read;  stamp: Stamp;  place: 0..BUFFERS;  sound, has_board: boolean;
+    step: enum {TAG, TIME, PLACE, FIRST_HALF, SECOND_HALF, LOOK_AGAIN, NOTE, PINNED, LOOKED, CERTAIN};
+    next: Read;  tag: Tag;  place: 0..BUFFERS;  sound, has_board: boolean;
   end;
   idle: boolean;
 
-procedure stamp(state: State); begin
+procedure tag(state: State); begin
   if FLAW != stamps_repeat then serial := serial + 1; end;
-  line.stamp.serial := serial; line.stamp.state := state;
+  line.tag.serial := serial; line.tag.state := state;
 end;
 
-procedure begin_again(); begin rank.step := STAMP; clear rank.stamp; rank.place := 0; rank.sound := true; end;
+procedure begin_again(); begin rank.step := TAG; clear rank.tag; rank.place := 0; rank.sound := true; end;
 
 startstate begin
   clear line; clear bytes; clear holds; pin := 0; clear spared; word_open := true; phase := DOWN; postings := 0; serial := 0;
@@ -44,7 +44,7 @@ ruleset t: Read do   -- The window may also move back, for a life that starts fr
   rule "near writes a line's time" phase = DOWN & postings < POSTINGS ==>
   begin postings := postings + 1; line.time := t; phase := TIMED; end;
 end;
-rule "near stamps it pending" phase = TIMED ==> begin stamp(PENDING); phase := POSTED; end;
+rule "near tags it pending" phase = TIMED ==> begin tag(PENDING); phase := POSTED; end;
 
 ruleset b: Buffer do
   ruleset t: Time do
@@ -56,16 +56,16 @@ ruleset b: Buffer do
 
   rule "near frees a bundle"
     holds[b] & (pin = 0 | spared[b] != pin | FLAW = near_ignores_pin)
-    & (line.place != b | (phase != ENTERED & phase != STAMPED) | FLAW = free_before_take_down)
+    & (line.place != b | (phase != ENTERED & phase != TAGGED) | FLAW = free_before_take_down)
   ==> begin holds[b] := false; bytes[b] := 0; spared[b] := 0; end;
 end;
 
-rule "near stamps the line ready" phase = ENTERED | (phase = POSTED & FLAW = ready_before_place) ==>
-begin stamp(READY); phase := STAMPED; end;
+rule "near tags the line ready" phase = ENTERED | (phase = POSTED & FLAW = ready_before_place) ==>
+begin tag(READY); phase := TAGGED; end;
 
-rule "near takes the line down" phase = POSTED | phase = ENTERED | phase = STAMPED ==>
+rule "near takes the line down" phase = POSTED | phase = ENTERED | phase = TAGGED ==>
 begin
-  stamp(ASK);
+  tag(ASK);
   if phase != POSTED & pin = line.time & line.place > 0 then spared[line.place] := pin; end;
   phase := DOWN;
 end;
@@ -77,13 +77,13 @@ begin phase := BOARD_FREED; end;
 
 ruleset t: Read; b: Buffer do
   rule "the board's memory is used again" phase = BOARD_FREED ==>
-  begin line.time := t; line.place := b; line.stamp.serial := 0; line.stamp.state := READY; end;
+  begin line.time := t; line.place := b; line.tag.serial := 0; line.tag.state := READY; end;
 end;
 
 ---------------------------------------------------------------------------------- The rank
 
-rule "the rank loads the stamp" rank.step = STAMP & rank.has_board & line.stamp.state = READY ==>
-begin rank.stamp := line.stamp; rank.step := TIME; end;
+rule "the rank loads the tag" rank.step = TAG & rank.has_board & line.tag.state = READY ==>
+begin rank.tag := line.tag; rank.step := TIME; end;
 
 rule "the rank loads the time" rank.step = TIME ==> begin
   if line.time = rank.next | FLAW = no_time_check then rank.step := PLACE; else begin_again(); end;
@@ -99,8 +99,8 @@ rule "the rank reads half of the bundle" rank.step = FIRST_HALF | rank.step = SE
   rank.step := rank.step = FIRST_HALF ? SECOND_HALF : LOOK_AGAIN;
 end;
 
-rule "the rank loads the stamp again" rank.step = LOOK_AGAIN ==> begin
-  if line.stamp = rank.stamp | FLAW = no_second_look then rank.step := NOTE; else begin_again(); end;
+rule "the rank loads the tag again" rank.step = LOOK_AGAIN ==> begin
+  if line.tag = rank.tag | FLAW = no_second_look then rank.step := NOTE; else begin_again(); end;
 end;
 
 rule "the rank notes the read" rank.step = NOTE ==> begin
@@ -114,8 +114,8 @@ end;
 rule "the rank pins the read" rank.step = FIRST_HALF ==>
 begin rank.step := PINNED; if FLAW != pin_after_look then pin := rank.next; end; end;
 
-rule "it loads the stamp again" rank.step = PINNED ==> begin
-  if line.stamp = rank.stamp then rank.step := LOOKED; else pin := 0; begin_again(); end;
+rule "it loads the tag again" rank.step = PINNED ==> begin
+  if line.tag = rank.tag then rank.step := LOOKED; else pin := 0; begin_again(); end;
 end;
 
 rule "it notes the pinned read" rank.step = LOOKED ==> begin
@@ -136,7 +136,7 @@ rule "the rank keeps a frame that it has built ahead" rank.step = NOTE ==> begin
   begin_again();
 end;
 
-rule "the rank attaches anew" rank.step = STAMP & !word_open & phase = BOARD_FREED ==>
+rule "the rank attaches anew" rank.step = TAG & !word_open & phase = BOARD_FREED ==>
 begin word_open := true; rank.has_board := FLAW = keep_board; end;
 
 rule "the rank turns to its holders" true ==> begin idle := !idle; end;

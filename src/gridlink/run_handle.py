@@ -94,7 +94,7 @@ class RunHandle:
     def folder_id(self) -> str:
         """Tells the run's folder from a copy, and from another machine's. A backup has the same."""
         home = self._folder.manifest().home
-        return home.mark if home else ""
+        return home.nonce if home else ""
 
     @property
     def crossing(self) -> str:

@@ -43,7 +43,7 @@ def main(count=10_000, writes=8000):
             for number in range(writes):
                 checkpoint, part = divmod(number, WRITES_A_CHECKPOINT)
                 marked = dice.sample(range(count), count * part // WRITES_A_CHECKPOINT)
-                ranks.marks = {checkpoint: set(marked)}
+                ranks.taken = {checkpoint: set(marked)}
                 record, began = msgspec.msgpack.encode(ranks), time.monotonic()
                 seeds.write("ranks/ocean", record)
                 times.append(time.monotonic() - began)

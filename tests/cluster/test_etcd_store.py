@@ -30,7 +30,7 @@ def test_runs_that_share_an_etcd_see_only_their_own_keys(url):
 
 def test_the_record_of_100_000_ranks_fits_into_a_default_etcds_request(url):
     ranks = registry(100_000)
-    ranks.marks = {3600: set(range(1, 100_000))}
+    ranks.taken = {3600: set(range(1, 100_000))}
     store, record = EtcdStore([url], "large"), msgspec.msgpack.encode(ranks)
     assert len(record) > 3 << 20
     eventually(lambda: store.swap("unset", None, {"ranks": record}))

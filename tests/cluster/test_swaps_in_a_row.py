@@ -1,4 +1,4 @@
-"""A coordinator's swaps in a row, each of which may rely on the stamps that the last one left."""
+"""A coordinator's swaps in a row, each of which may rely on the nonces that the last one left."""
 
 import pytest
 

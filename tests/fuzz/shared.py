@@ -75,7 +75,7 @@ def segments(_folder):
 
 
 def boards(_folder):
-    """Between a rank's two looks at a stamp, the broker does anything. Or the words are spoilt."""
+    """Between a rank's two looks at a tag, the broker does anything. Or the words are spoilt."""
     inbox = Inbox(SharedMemory.create())
     seen = SharedMemory(inbox.memory.file, writable=False)
     segment = RankSegment(SharedMemory.create())
@@ -91,7 +91,7 @@ def boards(_folder):
             for sender, bundle in enumerate(bundles[time]):
                 bundle[:] = time + sender
                 board.enter(time, sender, bundle)
-            board.stamp(time, 1, dice.choice((READY, READY, READY, ASK)))
+            board.tag(time, 1, dice.choice((READY, READY, READY, ASK)))
 
         def drop(time):
             board.take_down(time)

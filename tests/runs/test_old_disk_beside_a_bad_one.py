@@ -41,9 +41,9 @@ def cut_short(run, broker):
         file.write_bytes(file.read_bytes().partition(values(30).tobytes())[0])
 
 
-def stamp(run, broker):
+def index(run, broker):
     disk = OwnDisk(RunFolder(run.dir), broker, str)
-    return read_log(disk, "b3", disk.files()["b3"])[-1].state.stamp
+    return read_log(disk, "b3", disk.files()["b3"])[-1].state.log_index
 
 
 def mark(run, broker):
@@ -72,7 +72,7 @@ def crash(story, bad, spoil, old=True, mark=mark):
     files = *stored(run, other), *run.folder.data_dir(other).glob("*.acked")
     copy = {file: file.read_bytes() for file in files if old}
     put(ocean, 20, 30)
-    before = stamp(run, other)
+    before = index(run, other)
     put(ocean, 40, 50)
     wait_until(lambda: mark(run, bad) > before)
     cut_power(run, [ocean])

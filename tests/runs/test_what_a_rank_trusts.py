@@ -49,7 +49,7 @@ def move_the_boards(run, air, t, count):
     def is_ready(flow):
         words, board = flow.source._words, flow.source
         line = t // 10 % board._lines * board._width
-        return words[line] == t and words[line + board._stamp_in_line] & 3 == 2
+        return words[line] == t and words[line + board._tag_in_line] & 3 == 2
 
     wait_until(lambda: far not in run.holders("air"))
     wait_until(lambda: sum(map(is_ready, air._inputs.values())) >= count)

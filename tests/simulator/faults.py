@@ -239,18 +239,18 @@ def _stop(world):
         return
     for shard, placement in world.placements().items():
         if placement.closed_at != NEVER and placement.complete_in == _generation(world):
-            stamps = (_stamp(disk, shard) for disk in world.disks.values())
-            if sum(stamp >= placement.closed_at for stamp in stamps) < 2 and not world.spoiled:
+            indices = (_log_index(disk, shard) for disk in world.disks.values())
+            if sum(index >= placement.closed_at for index in indices) < 2 and not world.spoiled:
                 raise Breach("unsaved", f"down has succeeded with one copy of {shard}")
 
 
-def _stamp(disk, shard):
+def _log_index(disk, shard):
     log = shard_file.read_log(disk, shard, disk.files().get(shard, {}))
     if not log:
         return 0, 0
     places = {digest for record in log for digest in record.places}
     blobs = freeze(replay(log, partial(Blob, MemoryBudget(0))))[1]
-    return log[-1].state.stamp if all(blob.digest in places for blob in blobs) else (0, 0)
+    return log[-1].state.log_index if all(blob.digest in places for blob in blobs) else (0, 0)
 
 
 def _generation(world):

@@ -116,9 +116,9 @@ def no_fence(monkeypatch):
 @around(RankRegistry, "claim")
 def keep_marks(real, registry, claim):
     ranks = registry.ranks(claim.component)
-    marks = {time: set(marked) for time, marked in ranks.marks.items()}
+    marks = {time: set(marked) for time, marked in ranks.taken.items()}
     reply = real(registry, claim)
-    ranks.marks = marks
+    ranks.taken = marks
     return reply
 
 

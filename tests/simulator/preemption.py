@@ -24,7 +24,7 @@ _FINALIZED = "__del__", "<genexpr>"
 COMMIT = (Session._commit,)
 """From the far holder's answer, through the swap, to the doorbell."""
 READ = UsualGet._read, Input._from_source, Input.commit
-"""From the look at the cursor, through the stamp and the frame, to the note of the read."""
+"""From the look at the cursor, through the tag and the frame, to the note of the read."""
 CALLS = Link.put, Link.get, Link.checkpoint, Link.next_time, Link._redeem
 
 

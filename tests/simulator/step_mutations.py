@@ -166,7 +166,7 @@ def credit_overtakes_its_release(real, flow, floors, limits):
 
 
 @around(BoardSource, "is_intact")
-def stamp_is_not_read_again(real, source):
+def tag_is_not_read_again(real, source):
     return True
 
 
@@ -176,7 +176,7 @@ def near_ignores_pins(real, *_):
 
 
 @around(ShardState, "halt")
-def halting_leaves_the_stamp(real, state):
+def halting_leaves_the_log_index(real, state):
     pass
 
 

@@ -65,7 +65,9 @@ def written():
 
 def numbers(disk, content, file=1):
     disk.content = {("s", file): content}
-    return [record.state.stamp[1] for record in shard_file.read_log(disk, "s", disk.files()["s"])]
+    return [
+        record.state.log_index[1] for record in shard_file.read_log(disk, "s", disk.files()["s"])
+    ]
 
 
 def test_a_last_record_that_lacks_any_byte_is_passed_over():

@@ -225,9 +225,9 @@ def test_a_read_in_place_is_finished_though_near_drops_the_rank():
     [
         (without.get_ignores_its_word, a_successor_joins, "^zombie"),
         (mutations.leave_earlier_words_open, a_successor_joins, "^zombie"),
-        (without.stamp_is_not_read_again, its_neighbour_goes_back, "^wrong"),
+        (without.tag_is_not_read_again, its_neighbour_goes_back, "^wrong"),
     ],
-    ids=["the note's swap", "the join's close", "the second look at the stamp"],
+    ids=["the note's swap", "the join's close", "the second look at the tag"],
 )
 def test_a_read_goes_wrong_without(mutation, meanwhile, breach, time, monkeypatch):
     mutation(monkeypatch)
@@ -253,8 +253,8 @@ def test_a_rank_stops_anywhere_in_building_a_frame_ahead():
     assert all(step in places for step in ("await_rows", "frame", "is_intact"))
 
 
-def test_a_frame_built_ahead_goes_wrong_without_the_second_look_at_the_stamp(monkeypatch):
-    without.stamp_is_not_read_again(monkeypatch)
+def test_a_frame_built_ahead_goes_wrong_without_the_second_look_at_the_tag(monkeypatch):
+    without.tag_is_not_read_again(monkeypatch)
     with pytest.raises(Breach, match=r"^wrong"):
         in_building_ahead()
 

@@ -41,7 +41,7 @@ def past_errors(look, disk_of):
 def simulate(seed, trace=None, fault="unreadable"):
     with (
         patch.object(audit, "readable", past_errors(audit.readable, lambda broker: broker.disk)),
-        patch.object(faults, "_stamp", past_errors(faults._stamp, lambda disk: disk)),
+        patch.object(faults, "_log_index", past_errors(faults._log_index, lambda disk: disk)),
     ):
         world = World(scenario_of(seed, True), seed, trace)
         return world.play(lambda world: ReadErrorNemesis(world, fault).run(True))

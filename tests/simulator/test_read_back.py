@@ -54,7 +54,7 @@ def test_rot_in_the_last_acknowledged_put_is_not_taken_for_a_torn_write(last):
         feed = replica.state.member(*OCEAN).streams["out"].feeds["air.in"]
         rot(world, HOME, bytes(feed.reads[max(feed.reads)].data))
         log = shard_file.read_log(disk, HOME, disk.files()[HOME])
-        raise Breach("end", str(log[-1].state.stamp == replica.store.disk_state.stamp))
+        raise Breach("end", str(log[-1].state.log_index == replica.store.disk_state.log_index))
 
     with pytest.raises(Breach, match="end: True"):
         play(one_way(air=BUNDLED, run=SYNCED, waits=(True,)), story)

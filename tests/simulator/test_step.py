@@ -396,7 +396,9 @@ def far_hears_late_of_the_first_release_of_an_epoch(world):
     world.finish()
 
 
-@case(one_way(ocean={"checkpoint_every": 4}), without.halting_leaves_the_stamp, "DataLost|^lost")
+@case(
+    one_way(ocean={"checkpoint_every": 4}), without.halting_leaves_the_log_index, "DataLost|^lost"
+)
 def after_down_a_disk_comes_back_as_it_was_at_the_last_checkpoint(world):
     world.start()
     after(world, OCEAN, "checkpoint", 4)

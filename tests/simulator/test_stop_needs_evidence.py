@@ -49,7 +49,7 @@ def stopping(world):
 
 def copies(world):
     end = world.placements()[HOME].closed_at
-    return sum(faults._stamp(disk, HOME) >= end for disk in world.disks.values())
+    return sum(faults._log_index(disk, HOME) >= end for disk in world.disks.values())
 
 
 def test_a_stop_waits_for_the_second_copy_that_a_new_job_is_making():

@@ -172,7 +172,7 @@ def read(ends):
     return SimpleNamespace(inbox=inbox, board=board, landing=landing)
 
 
-def test_a_group_is_stamped_when_the_last_byte_of_its_last_bundle_has_landed(ends, read):
+def test_a_group_is_tagged_when_the_last_byte_of_its_last_bundle_has_landed(ends, read):
     stream = frame(bundle("b1"), block(1)) + frame(bundle("b10"), block(10))
     for part, ready in (stream[:-1], [True, False]), (stream[-1:], [True, True]):
         ends.outer.sendall(part)
@@ -183,7 +183,7 @@ def test_a_group_is_stamped_when_the_last_byte_of_its_last_bundle_has_landed(end
     np.testing.assert_equal(shown, [block(1), block(10)])
 
 
-def test_after_a_take_over_it_tells_of_each_bundle_and_stamps_nothing(ends, read):
+def test_after_a_take_over_it_tells_of_each_bundle_and_tags_nothing(ends, read):
     ends.outer.sendall(frame(bundle("b10"), block(10)) + (last := frame(bundle(), block(1)))[:-9])
     ends.news()
     taken = read.landing.take_over(lambda: ends.told.append("landed"))

@@ -91,7 +91,7 @@ class RankSession:
     """By input: the last read that was answered. The rank keeps an answer that comes late."""
     cancelled: int = 0
     """The latest ticket given up. The news may overtake several gets that come by the log."""
-    parting: Failure | None = None
+    exit_cause: Failure | None = None
     timing: Timing | None = None
     speed: float | None = None
     reason: str = ""

@@ -54,7 +54,7 @@ def caught_up(old: Placement, disk: DiskState) -> Placement | None:
 
     The memory of the holders on record may be out of date, so their lives count as over.
     """
-    held = disk.stamp[0]
+    held = disk.log_index[0]
     if held <= _last_held(old) or not old.complete or disk.generation != old.complete_in:
         return None
     past = tuple(replace(holder, life=0) for holder in old.complete)
@@ -65,10 +65,10 @@ def caught_up(old: Placement, disk: DiskState) -> Placement | None:
 
 def marked(old: Placement, mark: Mark) -> Placement | None:
     """The same epoch, if the mark is news of how far the last active one got."""
-    stamp = mark.epoch, mark.number
+    index = mark.epoch, mark.number
     latest = (mark.generation, mark.epoch) == (old.complete_in, old.complete_epoch)
     undone = dict(old.jobs).get(mark.generation, mark.job) != mark.job
-    return replace(old, acked=stamp) if latest and not undone and stamp > old.acked else None
+    return replace(old, acked=index) if latest and not undone and index > old.acked else None
 
 
 def remembered(old: Placement, heard: Placement) -> Placement | None:
@@ -145,7 +145,7 @@ def why_old(view: ClusterMetadata, disks: Mapping[str, DiskState], place: object
     """Why a folder that all the brokers share must be refused: its records are an old copy."""
     if lacks_stop(view, disks) or lacked_checkpoints(view, disks):
         return records_older_than(place)
-    epochs = {shard: disk.stamp[0] for shard, disk in disks.items()}
+    epochs = {shard: disk.log_index[0] for shard, disk in disks.items()}
     return why_later(epochs, view.placements, place) or why_undone(view, disks, place)
 
 

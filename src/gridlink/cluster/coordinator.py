@@ -265,7 +265,7 @@ class Coordinator:
         Only seeds with disks of their own can forget by a fault. Otherwise it takes a backup.
         """
         view, disks = self.view, enlist.disks
-        epochs = {shard: state.stamp[0] for shard, state in disks.items()}
+        epochs = {shard: state.log_index[0] for shard, state in disks.items()}
         if undone := why_undone(view, disks, enlist.card.data_dir):
             return why_later(epochs, view.placements, enlist.card.data_dir) or undone
         checkpoints = lacked_checkpoints(view, disks)
@@ -394,7 +394,7 @@ class Coordinator:
             self._name_run()
             reply = registry.claim(request)
         elif isinstance(request, m.CommitCheckpoint):
-            return self._checkpoints.answer(broker.peer, registry.mark(request))
+            return self._checkpoints.answer(broker.peer, registry.commit_checkpoint(request))
         elif isinstance(request, m.AttachGuest):
             reply = registry.admit(request)
         elif isinstance(request, m.AwaitGuestStart):

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from gridlink.cluster.admission import marked
 from gridlink.cluster.membership import Membership, is_full, natural_order
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.wire.records import NEVER, UNREAD, DiskState, Holder, Placement, Stamp
+from gridlink.wire.records import NEVER, UNREAD, DiskState, Holder, LogIndex, Placement
 
 MOVES_AT_ONCE = 4
 """The most shards that are moved at a time when nothing has failed."""
@@ -296,7 +296,7 @@ class Placer:
         if usable := [holder for holder in alive if holder in old.whole or lent or old.synced]:
             return "memory", self._best_first(old, usable)
         copies = {
-            holder: state.stamp
+            holder: state.log_index
             for holder, state in self._on_disk.get(old.shard, ())
             if self._usable(old, state)
         }
@@ -304,9 +304,9 @@ class Placer:
         acked = self._acked(old)
         saved = acked if old.closed_at == NEVER else old.closed_at
         sound = {
-            holder: stamp
-            for holder, stamp in copies.items()
-            if holder.life not in old.damaged and stamp >= saved
+            holder: index
+            for holder, index in copies.items()
+            if holder.life not in old.damaged and index >= saved
         }
         cold = old.complete_in < self._view.run.generation
         needs_no_disk = self._usable(old, DiskState((0, 0), {}))
@@ -317,7 +317,7 @@ class Placer:
         elif copies and away:
             return "disk", []
         newest = max(copies.values(), default=None)
-        sources = self._best_first(old, (h for h, stamp in copies.items() if stamp == newest))
+        sources = self._best_first(old, (h for h, index in copies.items() if index == newest))
         emptied = all(brokers.gone(holder) or holder in alive for holder in old.complete)
         if newest is not None and newest < acked:
             if away or not emptied:
@@ -352,15 +352,15 @@ class Placer:
         return "disk", f"{loss}. {_RESTORE}"
 
     def _without_former_holders(
-        self, old: Placement, copies: dict[Holder, Stamp]
-    ) -> dict[Holder, Stamp]:
+        self, old: Placement, copies: dict[Holder, LogIndex]
+    ) -> dict[Holder, LogIndex]:
         """A rollback hears two brokers, and either of the last holders may lack some digests."""
         returned = self._returned(old)
         if not old.traced or len(returned) < len(old.complete):
             return copies
         return {h: at for h, at in copies.items() if h in returned or at[0] >= old.complete_epoch}
 
-    def _acked(self, old: Placement) -> Stamp:
+    def _acked(self, old: Placement) -> LogIndex:
         """The highest mark, on a disk or in the records. A copy that is behind it is not whole.
 
         That holds in a folder that was copied as its run went on: it cannot be told from bad disks.
@@ -370,7 +370,7 @@ class Placer:
         return old.acked
 
     def _usable(self, placement: Placement, state: DiskState) -> bool:
-        return state.stamp >= placement.floor and all(
+        return state.log_index >= placement.floor and all(
             state.checkpoints.get(name, 0) >= record.checkpoint
             for name, record in self._view.components.items()
             if placement.shard in record.shards and record.checkpoint > record.inherited
@@ -384,8 +384,8 @@ class Placer:
     def _witnesses(self, old: Placement) -> list[Holder]:
         """Those, with the newest disk first. A source that is neither of them hears only one."""
         disks = self._on_disk.get(old.shard, ())
-        stamps = {holder: state.stamp for holder, state in disks if self._usable(old, state)}
-        return sorted(self._returned(old), key=lambda h: stamps.get(h, (0, 0)), reverse=True)
+        indices = {holder: state.log_index for holder, state in disks if self._usable(old, state)}
+        return sorted(self._returned(old), key=lambda h: indices.get(h, (0, 0)), reverse=True)
 
     def _any_two(self, old: Placement) -> list[Holder]:
         """For a shard with no data. Ranking all brokers for each of a thousand takes seconds."""

@@ -13,7 +13,7 @@ from math import inf
 from operator import gt
 from typing import Any
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, field, msgpack
 from msgspec.structs import replace
 
 from gridlink.cluster import jobs
@@ -57,7 +57,7 @@ _REMEMBERED = 8
 class Ranks(Struct):
     shards: list[str]
     lives: list[int]
-    marks: dict[int, set[int]] = {}
+    taken: dict[int, set[int]] = field(default_factory=dict, name="marks")
     """The ranks that have taken each incomplete checkpoint."""
     replaced: list[int] = []
     """The last life of each rank in whose place a supervisor has started another, if any has."""
@@ -105,7 +105,7 @@ class RankRegistry:
             self._ranks[component] = Ranks([""] * count, [0] * count, history=history)
         ranks = self._ranks[component]
         if ranks.history < history:  # No life from before a rewind may complete a checkpoint.
-            ranks.history, ranks.replaced, ranks.marks = history, ranks.lives, {}
+            ranks.history, ranks.replaced, ranks.taken = history, ranks.lives, {}
             ranks.lives = [life + bool(life) for life in ranks.lives]
         return ranks
 
@@ -134,8 +134,8 @@ class RankRegistry:
             ranks.lives[rank] += 1
             ranks.closed.discard(rank)
             self.joined_at = self.joined_at if record.guest else self._brokers.ticks
-            for marked in ranks.marks.values():
-                marked.discard(rank)
+            for takers in ranks.taken.values():
+                takers.discard(rank)
             self._records.write(f"ranks/{component}", ranks)
             if rank == 0 and (record.timeless or record.archives):  # It may be another program.
                 self._change(component, timeless=False, archives=False)
@@ -164,26 +164,26 @@ class RankRegistry:
         if rank < len(ranks.lives) and life > ranks.lives[rank]:
             log.warning("the records lack a life of %s rank %d; going by a holder", component, rank)
             ranks.lives[rank] = life
-            for marked in ranks.marks.values():
-                marked.discard(rank)
+            for takers in ranks.taken.values():
+                takers.discard(rank)
             self._records.write(f"ranks/{component}", ranks)
 
-    def mark(self, mark: m.CommitCheckpoint) -> m.Reply:
-        component, ranks = mark.component, self.ranks(mark.component)
-        if mark.life != ranks.lives[mark.rank]:
-            restarted = self.is_replaced(component, mark.rank, mark.life)
-            return m.Failed(mark.ticket, RESTARTING if restarted else FENCED)
-        if mark.time > self._view.components[component].checkpoint:
-            marked = ranks.marks.setdefault(mark.time, set())
-            marked.update(rank for rank, life in mark.lives.items() if life == ranks.lives[rank])
-            if len(marked) == len(ranks.lives):
-                ranks.marks = {time: who for time, who in ranks.marks.items() if time > mark.time}
-                kept = self._with_checkpoint(component, mark.time)
-                self._change(component, checkpoint=mark.time, checkpoints=kept)
+    def commit_checkpoint(self, commit: m.CommitCheckpoint) -> m.Reply:
+        component, ranks = commit.component, self.ranks(commit.component)
+        if commit.life != ranks.lives[commit.rank]:
+            restarted = self.is_replaced(component, commit.rank, commit.life)
+            return m.Failed(commit.ticket, RESTARTING if restarted else FENCED)
+        if commit.time > self._view.components[component].checkpoint:
+            takers = ranks.taken.setdefault(commit.time, set())
+            takers.update(rank for rank, life in commit.lives.items() if life == ranks.lives[rank])
+            if len(takers) == len(ranks.lives):
+                ranks.taken = {time: who for time, who in ranks.taken.items() if time > commit.time}
+                kept = self._with_checkpoint(component, commit.time)
+                self._change(component, checkpoint=commit.time, checkpoints=kept)
                 for name in self._view.spec.components:
                     self._settle_detaches(name, {})
             self._records.write(f"ranks/{component}", ranks)
-        return m.CommitCheckpointReply(mark.ticket, self._view.restart_time(component))
+        return m.CommitCheckpointReply(commit.ticket, self._view.restart_time(component))
 
     def _with_checkpoint(self, component: str, time: int) -> tuple[int, ...]:
         """The component's checkpoints that are cuts, and the newest of those that may be."""
@@ -192,21 +192,23 @@ class RankRegistry:
         later = [t for t in times if t > max(cuts, default=0) and period and not t % period]
         return *cuts, *later[-CANDIDATES - cuts_apart(self._view.spec) :]
 
-    def unmarked(self, component: str, reports: Mapping[tuple[str, int], RankReport]) -> list[int]:
+    def behind_checkpoint(
+        self, component: str, reports: Mapping[tuple[str, int], RankReport]
+    ) -> list[int]:
         """The ranks that the next checkpoint waits for. A shard tells of its ranks only at once."""
         ranks, complete = self.ranks(component), self._view.components[component].checkpoint
         taken = {
-            rank: report.marks
+            rank: report.checkpoints
             for rank, life in enumerate(ranks.lives)
             if (report := reports.get((component, rank))) and report.life == life
         }
-        begun = {*ranks.marks, *(time for marks in taken.values() for time in marks)}
-        for marks in set(taken.values()):  # A new life may go on past one that it has withdrawn.
-            begun -= {time for time in begun if time not in marks and time < max(marks, default=0)}
+        begun = {*ranks.taken, *(time for times in taken.values() for time in times)}
+        for times in set(taken.values()):  # A new life may go on past one that it has withdrawn.
+            begun -= {time for time in begun if time not in times and time < max(times, default=0)}
         time = min((time for time in begun if time > complete), default=0)
         untold: dict[str, list[int]] = {}
         for rank, shard in enumerate(ranks.shards):
-            if rank not in ranks.marks.get(time, ()):
+            if rank not in ranks.taken.get(time, ()):
                 untold.setdefault(shard, []).append(rank)
         return [
             rank
@@ -373,7 +375,7 @@ class RankRegistry:
     def _recall(self, component: str, group: list[str]) -> None:
         ranks = self.ranks(component)
         self._note_lives(component, replaced=range(len(ranks.lives)))
-        ranks.lives, ranks.marks = [life + 1 for life in ranks.lives], {}
+        ranks.lives, ranks.taken = [life + 1 for life in ranks.lives], {}
         for rank in range(len(ranks.lives)):
             self._recalled.setdefault((component, rank), self._brokers.ticks)
         self._records.write(f"ranks/{component}", ranks)

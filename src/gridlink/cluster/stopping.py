@@ -17,7 +17,7 @@ from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
-from gridlink.wire.records import NEVER, Holder, Placement, Stamp
+from gridlink.wire.records import NEVER, Holder, LogIndex, Placement
 from gridlink.wire.report import Failure
 
 _MOVE_TICKS = 150
@@ -59,7 +59,7 @@ class Stopping:
         self._stages: dict[str, dict[tuple[int, bool], int]] = {}
         """By shard, the tick at which it was first seen in each epoch, being copied and settled."""
         self._asked: set[tuple[Broker, str, int]] = set()
-        self._flushed: dict[tuple[int, str], Stamp] = {}
+        self._flushed: dict[tuple[int, str], LogIndex] = {}
         """What each life is known to have on disk of each shard."""
         self._voters: set[int] = set()
         """The lives that have been seen to vote. One slow answer of etcd's takes no record away."""
@@ -76,7 +76,7 @@ class Stopping:
         self._brokers.changed = True
 
     def flushed(self, broker: Broker, flushed: m.Flushed) -> None:
-        self._flushed[broker.holder.life, flushed.shard] = flushed.stamp
+        self._flushed[broker.holder.life, flushed.shard] = flushed.log_index
         self._brokers.changed = True
 
     def prepare(self) -> None:
@@ -221,23 +221,25 @@ class Stopping:
             map(self._brokers.gone, placement.complete)
         )
 
-    def _has(self, holder: Holder, shard: str, stamp: Stamp) -> bool:
-        return self._flushed.get((holder.life, shard), (-1, 0)) >= stamp
+    def _has(self, holder: Holder, shard: str, index: LogIndex) -> bool:
+        return self._flushed.get((holder.life, shard), (-1, 0)) >= index
 
     def _close(self, placement: Placement) -> list[Holder]:
         """Record how far a stopped shard got. Gives the holders whose disks have all that."""
         brokers, shard = self._brokers, placement.shard
         alive = (brokers.by_name[h.name] for h in placement.complete if brokers.alive(h))
-        stamps = {broker.holder: broker.disks[shard].stamp for broker in alive if broker.stored}
-        if not any(holder in stamps for holder in placement.whole):
+        indices = {
+            broker.holder: broker.disks[shard].log_index for broker in alive if broker.stored
+        }
+        if not any(holder in indices for holder in placement.whole):
             return []
-        epoch, number = min(stamps.values())
+        epoch, number = min(indices.values())
         if placement.complete_in == placement.generation:
             # Later epochs took no writes, so a holder that missed them may lack nothing.
             epoch = min(epoch, placement.complete_epoch)
         end = epoch, number
         self._publish(f"placement/{shard}", replace(placement, floor=end, closed_at=end))
-        return [h for h in placement.whole if h in stamps or self._has(h, shard, end)]
+        return [h for h in placement.whole if h in indices or self._has(h, shard, end)]
 
     def _saved_earlier(self, placement: Placement) -> list[Holder]:
         """The brokers whose disks still have all that the last `down` left of the shard."""
@@ -246,7 +248,7 @@ class Stopping:
             for broker in self._brokers.live()
             if broker.stored and broker.holder.life not in placement.damaged
             if broker.holder.name != placement.partial
-            if (disk := broker.disks.get(placement.shard)) and disk.stamp >= placement.closed_at
+            if (disk := broker.disks.get(placement.shard)) and disk.log_index >= placement.closed_at
         ]
 
     def _one_copy(self, placement: Placement, holder: Holder) -> str:

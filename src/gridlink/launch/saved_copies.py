@@ -32,7 +32,10 @@ def require_two(folder: RunFolder) -> None:
             needed = placement.closed_at if closed else max(placement.floor, placement.acked)
             if not (closed or placement.synced):
                 unclosed.append(shard)
-            elif placement.partial or sum(log[-1].state.stamp >= needed for log in logs if log) < 2:
+            elif (
+                placement.partial
+                or sum(log[-1].state.log_index >= needed for log in logs if log) < 2
+            ):
                 scarce.append(shard)
     except (ConfigError, OSError) as error:
         raise NotSaved(

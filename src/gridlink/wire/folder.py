@@ -229,7 +229,7 @@ class RunFolder:
         It stays in format 3 until `raise_format`, since its release may have to finish a read.
         """
         self.path.mkdir(parents=True, exist_ok=True)
-        identity, mark, stamping = self.identify(apart)
+        identity, nonce, stamping = self.identify(apart)
         if not self.token_file.exists():
             write_whole(self.token_file, (token or os.urandom(32).hex()).encode())
         if self._held:
@@ -255,7 +255,7 @@ class RunFolder:
                 manifest, stamping = replace(manifest, crossing=new_id()), True
                 if not self.stopped_file.exists():
                     doubt_lives(self.path)
-        home = home_at(self.path, mark)
+        home = home_at(self.path, nonce)
         manifest = replace(manifest, identity=identity, home=home, stamping=stamping)
         self.write_manifest(manifest)
         if stamping:
@@ -273,7 +273,7 @@ class RunFolder:
         write_whole(self.manifest_file, text + _ending(text))
 
     def identify(self, apart: bool = False) -> tuple[Identity, str, bool]:
-        """The identity and mark to start with, and whether the disks have yet to be given them.
+        """The identity and nonce to start with, and whether the disks have yet to be given them.
 
         It changes nothing, and raises `ConfigError` if any disk is another run's.
         """
@@ -285,7 +285,7 @@ class RunFolder:
                 if before is None or stamp.read(disk):
                     stamp.check(disk, stamp.Stamp(fresh))
             return fresh, new_id(), True
-        identity, mark, stamping = before.identity, before.home.mark, before.stamping
+        identity, nonce, stamping = before.identity, before.home.nonce, before.stamping
         for disk in () if apart else self._disks():
             found = stamp.read(disk)
             if not (stamping and (found is None or found.identity.run in identity.copy_of)):
@@ -296,7 +296,7 @@ class RunFolder:
             self._refuse_sharing(RunFolder(original))
         if original or (self._is_whole() and not apart and was_rewritten(self.path, before.home)):
             return Identity(fresh.run, (*identity.copy_of, identity.run)), new_id(), True
-        return identity if identity.run or apart else fresh, mark, stamping
+        return identity if identity.run or apart else fresh, nonce, stamping
 
     def own_stamp(self) -> stamp.Stamp:
         """What an unused disk is given."""

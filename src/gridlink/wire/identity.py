@@ -35,7 +35,7 @@ class Home(Struct, frozen=True):
     path: bytes
     device: int
     inode: int
-    mark: str
+    nonce: str = msgspec.field(name="mark")
     """Random. A copy has its original's until it is started."""
 
 
@@ -47,20 +47,20 @@ def new_id() -> str:
     return os.urandom(16).hex()
 
 
-def home_at(path: Path, mark: str) -> Home:
+def home_at(path: Path, nonce: str) -> Home:
     found = path.stat()
-    return Home(os.fsencode(path.resolve()), found.st_dev, found.st_ino, mark)
+    return Home(os.fsencode(path.resolve()), found.st_dev, found.st_ino, nonce)
 
 
 def was_rewritten(path: Path, home: Home) -> bool:
     """Whether it has another name and inode on the same file system, which no rename gives."""
-    now = home_at(path, home.mark)
+    now = home_at(path, home.nonce)
     return now.device == home.device and now.path != home.path and now.inode != home.inode
 
 
 def has_crossed(path: Path, home: Home) -> bool:
     """Whether it was written anew on another file system, by `mv` or by `cp`: nothing tells."""
-    now = home_at(path, home.mark)
+    now = home_at(path, home.nonce)
     return now.device != home.device and now.path != home.path and now.inode != home.inode
 
 
@@ -77,7 +77,7 @@ def original_of(path: Path, home: Home, search: bool = False) -> Path | None:
     for place in places:
         with suppress(OSError, ValueError, msgspec.DecodeError):
             theirs = msgspec.json.decode((place / "run.json").read_bytes(), type=_Located).home
-            at_home = theirs.mark == home.mark and theirs.inode == place.stat().st_ino
+            at_home = theirs.nonce == home.nonce and theirs.inode == place.stat().st_ino
             if at_home and not _same_folder(place, path):
                 return place
     return None

@@ -1,11 +1,11 @@
 """The memory in which a machine's bundles land, and the boards that tell its ranks where.
 
-A board has a line for each of an input's next few reads: the read's time, a stamp for each group of
+A board has a line for each of an input's next few reads: the read's time, a tag for each group of
 ranks that need the same senders, and the place of each sender's bundle. A rank sleeps on its
-group's stamp, and builds its frame straight from the bundles.
+group's tag, and builds its frame straight from the bundles.
 
-The broker never waits for a rank, and may take a line down while one reads. It changes the stamp
-before it reuses any memory, and no stamp comes twice. So a rank that finds its stamp unchanged
+The broker never waits for a rank, and may take a line down while one reads. It changes the tag
+before it reuses any memory, and no tag comes twice. So a rank that finds its tag unchanged
 afterwards has read the right bytes.
 """
 
@@ -18,7 +18,7 @@ from gridlink.wire.messages import BoardPlace
 from gridlink.wire.shared_memory import Allocator, SharedMemory, Words
 
 ASK, PENDING, READY = range(3)
-"""What a stamp's lowest bits say. A rank that finds ASK turns to its holders."""
+"""What a tag's lowest bits say. A rank that finds ASK turns to its holders."""
 STATE = 3
 
 
@@ -28,7 +28,7 @@ class Inbox:
     def __init__(self, memory: SharedMemory) -> None:
         self.memory, self._allocator = memory, Allocator(memory)
         self._lent: dict[int, tuple[int, weakref.ref[Buffer]]] = {}
-        self.stamps = count(STATE + 1, STATE + 1)
+        self.tags = count(STATE + 1, STATE + 1)
 
     def lend(self, size: int) -> Buffer | None:
         """For any thread. The place is taken back when the array and its views are gone."""
@@ -87,15 +87,15 @@ class Board:
         if (earlier := self._times[line]) is not None:
             self.take_down(earlier)
         self._times[line], at = time, line * self._width
-        words, stamp = self._words, next(self._inbox.stamps) | PENDING
+        words, tag = self._words, next(self._inbox.tags) | PENDING
         words[at] = time
         for word in range(at + 1, at + 1 + self._groups):
-            words[word] = stamp
+            words[word] = tag
 
     def take_down(self, time: int) -> None:
         if self.shows(time):
             for group in range(self._groups):
-                self.stamp(time, group, ASK)
+                self.tag(time, group, ASK)
             self._times[ordinal(self._every, time) % self._lines] = None
 
     def enter(self, time: int, sender: int, bundle: Buffer) -> bool:
@@ -105,10 +105,10 @@ class Board:
         self._words[at], self._words[at + 1] = offset or 0, len(bundle)
         return offset is not None
 
-    def stamp(self, time: int, group: int, state: int) -> None:
+    def tag(self, time: int, group: int, state: int) -> None:
         words, at = self._words, ordinal(self._every, time) % self._lines * self._width + 1 + group
         if (before := words[at] & STATE) != state:
-            words[at] = next(self._inbox.stamps) | state
+            words[at] = next(self._inbox.tags) | state
         if before == PENDING:
             words.wake(at)
 

@@ -36,9 +36,9 @@ CHECKPOINT = "checkpoint/"
 ENDED = "ended/"
 """Begins the key of `EndedLives`. The component and the shard follow."""
 
-Stamp = tuple[int, int]
+LogIndex = tuple[int, int]
 """How new a shard's state is: its epoch, and the count of writes in it."""
-NEVER: Stamp = (1 << 62, 0)
+NEVER: LogIndex = (1 << 62, 0)
 
 
 class Mark(NamedTuple):
@@ -100,13 +100,13 @@ class Placement(Struct, frozen=True, kw_only=True):
     """The holders whose disks may lack digests that only the other's has."""
     lag_report: int = 0
     """The number of the `DigestsLag` that says so."""
-    floor: Stamp = (0, 0)
+    floor: LogIndex = (0, 0)
     """A state on disk that is older than this is out of date."""
-    acked: Stamp = (0, 0)
+    acked: LogIndex = (0, 0)
     """The highest mark that its holders have shown. A state on disk that is older is not whole."""
     written_off: tuple[str, ...] = ()
     """The holders whose unreadable logs the operator has given up."""
-    closed_at: Stamp = NEVER
+    closed_at: LogIndex = NEVER
     """Where `down` left the shard. A state on disk that is this new lacks nothing."""
     lost: str = ""
     """Why no copy is left, if none is."""
@@ -389,7 +389,7 @@ class Witnessed(Struct, frozen=True, array_like=True):
 class DiskState(Struct, frozen=True):
     """What a broker's disk has of one shard."""
 
-    stamp: Stamp
+    log_index: LogIndex = field(name="stamp")
     checkpoints: dict[str, int]
     """For each component, the last checkpoint that all its ranks in the shard had taken."""
     generation: int = 0

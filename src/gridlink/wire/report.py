@@ -66,14 +66,14 @@ class RankReport(Struct, array_like=True):
     away: float | None = None
     """Seconds since its connection ended; 0 while it lasts; None if this holder never had one."""
     wait: Wait | None = None
-    parting: Failure | None = None
+    exit_cause: Failure | None = None
     """The error that it left on."""
     timing: Timing | None = None
     reason: str = ""
     """Why it makes no calls, if it has said so or its process is stopped."""
     unplanned: dict[str, Failure] = {}
     """The inputs whose plans have failed in its shard."""
-    marks: tuple[int, ...] = ()
+    checkpoints: tuple[int, ...] = ()
     """The last checkpoints that it has taken."""
     speed: float | None = None
     ended: bool = False

@@ -1,7 +1,7 @@
 """Where the ranks of one consumer shard are, as a producer shard's near holder has heard."""
 
 from gridlink.wire import messages as m
-from gridlink.wire.records import Stamp
+from gridlink.wire.records import LogIndex
 
 Position = tuple[int, int, bool]
 """A consumer rank's first unread read, its first kept one, and whether it has closed."""
@@ -19,12 +19,12 @@ class ConsumerCursors:
                 self.serves[producer] = *self.serves.get(producer, ()), place
         self._alike = set(self.serves.values())
         self.latest: m.Cursors | None = None
-        self.stamp: Stamp = (0, 0)
+        self.log_index: LogIndex = (0, 0)
         self.slowest: dict[tuple[int, ...], list[Position]] = {}
         """For each set of places: the least of the open ranks' positions, and the closed ones'."""
 
     def update(self, cursors: m.Cursors) -> None:
-        self.latest, self.stamp = cursors, (cursors.origin_epoch, cursors.number)
+        self.latest, self.log_index = cursors, (cursors.origin_epoch, cursors.number)
         unread, kept, closed = cursors.unread, cursors.kept, cursors.closed
         at_unread, at_kept, some_closed = unread.__getitem__, kept.__getitem__, any(closed)
         for places in self._alike:

@@ -1,7 +1,7 @@
 """Spares the bundles from which a rank is building a frame straight into its model's arrays.
 
 Such a rank cannot begin again, so it *pins* its read, in a word of its segment, and then looks at
-the stamp. Near changes the stamp, and then looks at the pins. So one of them sees the other.
+the tag. Near changes the tag, and then looks at the pins. So one of them sees the other.
 """
 
 from functools import partial

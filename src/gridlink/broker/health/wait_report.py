@@ -50,7 +50,7 @@ def report(
             found.closed, found.time = member.closed and not void, member.time
             found.is_old = member.generation < view.run.generation
             found.ended = member.closed and not member.unwinding
-            found.host, found.pid, found.marks = member.host, member.pid, member.marks
+            found.host, found.pid, found.checkpoints = member.host, member.pid, member.marks
             found.outputs = {
                 name: unsure.get((component, rank, name), (stream.next,))[0]
                 for name, stream in member.streams.items()
@@ -69,7 +69,7 @@ def report(
             found.life, found.idle = session.attachment[0], now - session.last_call
             found.away = session.away(now)
             session.take_timing()
-            found.parting, found.timing = session.parting, session.timing
+            found.exit_cause, found.timing = session.exit_cause, session.timing
             found.speed = session.speed
             if session.waiting and not _is_brief_poll(session, session.waiting, now):
                 found.wait = _wait(replica, session, session.waiting, now, wait_edges)

@@ -43,7 +43,7 @@ def begin_epoch(
     if state.generation < placement.generation:
         forget_closes(context.view, state)
     if from_disk or state.generation < placement.generation:
-        exact = not from_disk or state.disk_state().stamp >= placement.closed_at
+        exact = not from_disk or state.disk_state().log_index >= placement.closed_at
         has_reads = exact or (placement.start == "disk" and state.syncs_reads)
         state.resume(placement.generation, context.view.run.fence, exact, has_reads)
         if placement.start == "rollback" and not exact:

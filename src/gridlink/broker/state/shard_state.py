@@ -247,10 +247,10 @@ class ShardState(Struct):
 
     def checkpoint(self, member: RankState, time: int, complete: int = 0) -> None:
         member.checkpoint = max(member.checkpoint, time)
-        member.marks = (*(mark for mark in member.marks if complete < mark != time), time)
+        member.marks = (*(t for t in member.marks if complete < t != time), time)
         self.stored = True
 
-    def marked_lives(self, component: str, time: int) -> dict[int, int]:
+    def checkpoint_lives(self, component: str, time: int) -> dict[int, int]:
         """By rank, if all those here have taken this checkpoint."""
         members = self.members[component]
         if all(time in member.marks for member in members.values()):

@@ -17,7 +17,7 @@ from gridlink.broker.storage.shard_file import Record
 from gridlink.config.times.periods import count_due
 from gridlink.wire import messages as m
 
-_StreamMark = tuple[int, list[tuple[int, int, int, int]]]
+_Extent = tuple[int, list[tuple[int, int, int, int]]]
 """The next put, and for each feed its floor, its unfolded puts and cuts, and the last read."""
 
 
@@ -26,7 +26,7 @@ class Changes:
 
     def __init__(self) -> None:
         self._epoch: int | None = None
-        self._marks: dict[tuple[str, int], list[_StreamMark]] = {}
+        self._extents: dict[tuple[str, int], list[_Extent]] = {}
         self._touched: set[tuple[str, int]] = set()
         self._sizes: dict[tuple[str, int, str], int] = {}
 
@@ -36,7 +36,7 @@ class Changes:
         return sum(self._sizes.values())
 
     def note(self, entry: m.LogEntry) -> None:
-        """Puts, releases and folds need no note: they show in the marks."""
+        """Puts, releases and folds need no note: they show in the extents."""
         if entry.component:
             self._touched.add((entry.component, entry.rank))
         elif type(receipts := entry.write) is m.Receipts:
@@ -55,7 +55,9 @@ class Changes:
     def begin(self, state: ShardState) -> None:
         """At a snapshot."""
         self._epoch, self._touched = state.epoch, set()
-        self._marks = {(name, rank): _mark(member) for name, rank, member in state.everyone()}
+        self._extents = {
+            (name, rank): _extents_of(member) for name, rank, member in state.everyone()
+        }
         for component, rank, member in state.everyone():
             for name, stream in member.streams.items():
                 for key, feed in stream.feeds.items():
@@ -69,10 +71,10 @@ class Changes:
         touched, self._touched = self._touched, set()
         members: dict[str, dict[int, RankState]] = {}
         for component, rank, member in state.everyone():
-            old, new = self._marks.get((component, rank)), _mark(member)
+            old, new = self._extents.get((component, rank)), _extents_of(member)
             if old == new and (component, rank) not in touched:
                 continue
-            self._marks[component, rank] = new
+            self._extents[component, rank] = new
             if old:
                 streams = zip(member.streams.items(), old, strict=True)
                 member = replace(member, streams={n: _since(s, at) for (n, s), at in streams})
@@ -80,7 +82,7 @@ class Changes:
         return replace(state, members=members, couplings={}, schedules={})
 
 
-def _mark(member: RankState) -> list[_StreamMark]:
+def _extents_of(member: RankState) -> list[_Extent]:
     return [
         (
             s.next,
@@ -93,12 +95,12 @@ def _mark(member: RankState) -> list[_StreamMark]:
     ]
 
 
-def _since(stream: OutputState, mark: _StreamMark) -> OutputState:
+def _since(stream: OutputState, extent: _Extent) -> OutputState:
     feeds = {}
-    for (key, feed), (*_, last) in zip(stream.feeds.items(), mark[1], strict=True):
+    for (key, feed), (*_, last) in zip(stream.feeds.items(), extent[1], strict=True):
         times = [*takewhile(last.__ne__, reversed(feed.reads))]
         feeds[key] = replace(feed, reads={time: feed.reads[time] for time in reversed(times)})
-    size = count_due(stream.period, mark[0], stream.next) * DIGEST
+    size = count_due(stream.period, extent[0], stream.next) * DIGEST
     return replace(stream, digests=stream.digests[-size:] if size else bytearray(), feeds=feeds)
 
 

@@ -208,7 +208,7 @@ class ShardStore:
         """
         if durable or not isinstance(entry.write, Checkpoint):
             return self.append(state, then)
-        last = state.marked_lives(entry.component, entry.write.time)
+        last = state.checkpoint_lives(entry.component, entry.write.time)
         self._state = state
         self._waiting.append(then)
         self._timer.set(RETRY if self.error else 0 if last else gathering_time(self._took))
@@ -411,7 +411,7 @@ class ShardStore:
         self._busy, self._began = True, (self._env.now(), batch.size)
         self._env.work("disk", batch.write, written, failed)
 
-    def _stamp(self, state: ShardState) -> DiskState:
+    def _disk_state_of(self, state: ShardState) -> DiskState:
         return replace(state.disk_state(), witnessed=self._witness())
 
     def _add_changes(self, batch: Batch, state: ShardState) -> list[Blob] | None:
@@ -424,7 +424,7 @@ class ShardStore:
         if self._end.offset + sum(blob.size for blob in fresh) > self._full_at:
             return None
         places = {b.digest: b.place for b in blobs if b.place and b.digest not in self._places}
-        self._end = batch.add_record(self._end, self._stamp(state), frozen, places, fresh)
+        self._end = batch.add_record(self._end, self._disk_state_of(state), frozen, places, fresh)
         return blobs
 
     def _add_snapshot(self, batch: Batch, state: ShardState) -> list[Blob]:
@@ -466,9 +466,9 @@ class ShardStore:
         if size > FILE_OF_BLOBS:
             batch.add_blobs(fresh)
             fresh = []
-        stamp = self._stamp(state)
+        on_disk = self._disk_state_of(state)
         places |= batch.places
-        end = batch.add_record(batch.new_file(), stamp, frozen, places, fresh)
+        end = batch.add_record(batch.new_file(), on_disk, frozen, places, fresh)
         self._vouch(batch, end)
         snapshot = end.offset - sum(blob.size for blob in fresh)
         self._full_at = self._end.offset + disk_use.most_appended(named, snapshot, slack)

@@ -13,8 +13,8 @@ _GLANCE = 0.002
 
 class BoardSource:
     __slots__ = (
-        *("_bundles", "_every", "_inbox", "_lines", "_segment", "_session", "_stamp", "_stamp_at"),
-        *("_stamp_in_line", "_width", "_word", "_words"),
+        *("_bundles", "_every", "_inbox", "_lines", "_segment", "_session", "_tag", "_tag_at"),
+        *("_tag_in_line", "_width", "_word", "_words"),
     )
     patience, keeps_rows = 0.25, False
 
@@ -26,36 +26,36 @@ class BoardSource:
         self._segment, self._word = session.segment, word
         """Once this attachment's word is closed, the board's place may hold another input's."""
         self._lines, self._width, self._bundles = place.lines, place.width, place.bundles
-        self._words, self._stamp_in_line = board_words(inbox, place), place.stamp
-        self._stamp_at = self._stamp = 0
+        self._words, self._tag_in_line = board_words(inbox, place), place.tag
+        self._tag_at = self._tag = 0
 
     def await_rows(self, time: int, until: float) -> list[Buffer] | None:
         session, segment, words, every = self._session, self._segment, self._words, self._every
         read = time // every if type(every) is int else ordinal(every, time)
         line = read % self._lines * self._width
-        at, poller = line + self._stamp_in_line, session.poller
+        at, poller = line + self._tag_in_line, session.poller
         while segment is session.segment and segment.words[self._word] >= 0:
-            stamp = words[at]
+            tag = words[at]
             if words[line] != time:
                 break
-            if stamp & STATE == READY:
-                self._stamp_at, self._stamp = at, stamp
+            if tag & STATE == READY:
+                self._tag_at, self._tag = at, tag
                 try:
                     return self._inbox.views(words, line, self._bundles)
                 except (OSError, ValueError):
                     break
-            if stamp & STATE != PENDING or (left := until - poller.now()) <= 0:
+            if tag & STATE != PENDING or (left := until - poller.now()) <= 0:
                 break
             if poller.backlogs or (session.calls and session.must_listen()):
                 poller.wait(min(left, _GLANCE))
             else:
-                poller.sleep_on(words, at, stamp, left)
+                poller.sleep_on(words, at, tag, left)
         return None
 
     def is_intact(self) -> bool:
         segment = self._segment
         return (
-            self._words[self._stamp_at] == self._stamp
+            self._words[self._tag_at] == self._tag
             and segment is self._session.segment
             and segment.words[self._word] >= 0
         )

@@ -118,7 +118,7 @@ def sign(path: Path, folder: RunFolder) -> None:
 
 
 def _place(folder: RunFolder) -> str:
-    return home.mark if (home := folder.manifest().home) else ""
+    return home.nonce if (home := folder.manifest().home) else ""
 
 
 def adopt(path: Path, run_id: str, run: RunSpec) -> None:

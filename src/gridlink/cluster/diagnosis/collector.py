@@ -231,7 +231,7 @@ def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
         first.uncommitted |= report.uncommitted
         first.one_copy |= report.one_copy
         first.reason = first.reason or report.reason
-        first.parting = first.parting or report.parting
+        first.exit_cause = first.exit_cause or report.exit_cause
         first.poll = first.poll or report.poll
         if _seconds(report.timing) > _seconds(first.timing):  # A rank tells only one holder.
             first.timing, first.speed = report.timing, report.speed

@@ -176,13 +176,13 @@ class RootCauseClassifier:
             state = f"is being restarted by its supervisor (it was {where})"
             return _failing("lost", key, time, state, "PeerStalled", self._view.spec.stalled - away)
         left = self._view.spec.lost - away
-        parting = report.parting
+        cause = report.exit_cause
         # A rank says that at each failed wait, and may live on. A guest would be dropped for it.
         trusted = not self._view.is_guest(key[0])
-        if trusted and parting and parting.component and not self._recovered(parting, key):
-            state = f"left because of {parting.kind}: {parting.text.rstrip('.')}"
-            return Root("lost", *key, time, state, parting, 0)
-        how = f"left on {parting.kind}: {parting.text.rstrip('.')}" if parting else "is gone"
+        if trusted and cause and cause.component and not self._recovered(cause, key):
+            state = f"left because of {cause.kind}: {cause.text.rstrip('.')}"
+            return Root("lost", *key, time, state, cause, 0)
+        how = f"left on {cause.kind}: {cause.text.rstrip('.')}" if cause else "is gone"
         return _failing("lost", key, time, f"has no process ({where} {how})", "PeerLost", left)
 
     def _recovered(self, cause: Failure, key: Rank) -> bool:

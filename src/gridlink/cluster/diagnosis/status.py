@@ -140,7 +140,7 @@ def _rank(
         timing=report.timing,
         speed=report.speed,
         ended=report.ended,
-        parting=report.parting.kind if report.parting else "",
+        parting=report.exit_cause.kind if report.exit_cause else "",
         time=report.time,
         one_copy=report.one_copy,
     )

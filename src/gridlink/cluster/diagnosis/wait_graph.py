@@ -141,8 +141,10 @@ class WaitForGraph:
             or coupling.held_from(report.inputs.get(coupling.name, 0)) <= time
         ]
         if edge.overdue and self._overdue(coupling, time):
-            unmarked = [(consumer, rank) for rank in self._registry.unmarked(consumer, self._ranks)]
-            behind += [key for key in unmarked if not self._has_gone_on(key)] or unmarked
+            late = [
+                (consumer, rank) for rank in self._registry.behind_checkpoint(consumer, self._ranks)
+            ]
+            behind += [key for key in late if not self._has_gone_on(key)] or late
         return behind
 
     def _has_put(self, key: Rank, output: str, time: int) -> bool:
@@ -154,7 +156,7 @@ class WaitForGraph:
     def _has_gone_on(self, key: Rank) -> bool:
         """It has returned from a checkpoint, of which another rank of its shard was to tell."""
         complete = self._view.components[key[0]].checkpoint
-        return key in self._blocked and max(self._ranks[key].marks, default=0) > complete
+        return key in self._blocked and max(self._ranks[key].checkpoints, default=0) > complete
 
     def _overdue(self, coupling: Coupling, time: int) -> bool:
         checkpoint = self._view.components[coupling.consumer].checkpoint

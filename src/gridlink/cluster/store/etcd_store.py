@@ -1,8 +1,8 @@
 """The store of a run on several machines.
 
 A swap may reach etcd twice, or long after its caller gave up, from the queue of a member that was
-frozen. Each swap therefore replaces one stamp key, and applies only if that key is still as it was
-just before. So it applies at most once, and never after a later swap. A store expects the stamps
+frozen. Each swap therefore replaces one nonce key, and applies only if that key is still as it was
+just before. So it applies at most once, and never after a later swap. A store expects the nonces
 that its own last swap left, so it reads them first only after a failure or with another guard.
 
 Large values are deflated, because each etcd member keeps its last 6,000 writes in memory.
@@ -20,8 +20,8 @@ from gridlink.cluster.store.interface import MAX_WRITES, StoreUnavailable
 
 __all__ = ["EtcdStore", "Login", "run_prefix"]
 
-STAMP_BYTES = 8
-STAMPS_KEPT = 32 * STAMP_BYTES
+NONCE_BYTES = 8
+NONCES_KEPT = 32 * NONCE_BYTES
 
 _LARGE = 1024
 _DEFLATED = b"\xc1"
@@ -39,9 +39,9 @@ class EtcdStore:
     def __init__(self, endpoints: Sequence[str], prefix: str, login: Login | None = None) -> None:
         self._gateway = Gateway(endpoints, login or Login())
         self._keys = f"{prefix}/keys/".encode()
-        self._stamp_key = f"{prefix}/stamps".encode()
+        self._nonce_key = f"{prefix}/stamps".encode()
         self._last: tuple[tuple[str, bytes | None], bytes | None] | None = None
-        """The guard and its value, and the stamps, as its last swap left them."""
+        """The guard and its value, and the nonces, as its last swap left them."""
 
     def get(self, key: str) -> bytes | None:
         value = first_value(self._gateway.call("kv/range", {"key": self._keys + key.encode()}))
@@ -63,34 +63,34 @@ class EtcdStore:
         puts = [_put(self._keys + key.encode(), _deflated(value)) for key, value in writes.items()]
         reads = [
             {"request_range": {"key": key}}
-            for key in (self._keys + guard.encode(), self._stamp_key)
+            for key in (self._keys + guard.encode(), self._nonce_key)
         ]
         last, self._last = self._last, None
         if last and last[0] == (guard, expected):
-            held, stamps = expected and _deflated(expected), last[1]
+            held, nonces = expected and _deflated(expected), last[1]
         else:
-            held, stamps = _values(self._gateway.call("kv/txn", {"success": reads}))
+            held, nonces = _values(self._gateway.call("kv/txn", {"success": reads}))
         while (held and _inflated(held)) == expected:
-            # The key holds the latest stamps, oldest first, so a doubled swap can find its own.
-            stamp = secrets.token_bytes(STAMP_BYTES)
-            before = stamps or b""
-            stamped = (before + stamp)[-STAMPS_KEPT:]
+            # The key holds the latest nonces, oldest first, so a doubled swap can find its own.
+            nonce = secrets.token_bytes(NONCE_BYTES)
+            before = nonces or b""
+            with_own = (before + nonce)[-NONCES_KEPT:]
             transaction = {
-                "compare": [_holds(self._stamp_key, stamps)],
-                "success": [*puts, _put(self._stamp_key, stamped)],
+                "compare": [_holds(self._nonce_key, nonces)],
+                "success": [*puts, _put(self._nonce_key, with_own)],
                 "failure": reads,
             }
             reply = self._gateway.call("kv/txn", transaction, deadline - time.monotonic())
             if reply.get("succeeded"):
                 if guard not in writes:
-                    self._last = (guard, expected), stamped
+                    self._last = (guard, expected), with_own
                 return True
-            held, stamps = _values(reply)
-            after = stamps or b""
-            if stamp in after:
+            held, nonces = _values(reply)
+            after = nonces or b""
+            if nonce in after:
                 return True
-            nothing_forgotten = len(after) < STAMPS_KEPT or (
-                before and before[-STAMP_BYTES:] in after
+            nothing_forgotten = len(after) < NONCES_KEPT or (
+                before and before[-NONCE_BYTES:] in after
             )
             if not nothing_forgotten:
                 raise StoreUnavailable("etcd: too many swaps overtook this one to tell its fate")

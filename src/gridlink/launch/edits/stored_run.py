@@ -125,9 +125,9 @@ class StoredRun:
         listed, found = self._listed(), dict[str, list[Record]]()
         for shard, placement in self.view.placements.items():
             logs = (log for _, log in self._logs(listed, placement))
-            usable = [log for log in logs if log[-1].state.stamp >= placement.floor]
+            usable = [log for log in logs if log[-1].state.log_index >= placement.floor]
             if usable or (placement.complete and placement.floor > (0, 0)):
-                found[shard] = max(usable, key=lambda log: log[-1].state.stamp, default=[])
+                found[shard] = max(usable, key=lambda log: log[-1].state.log_index, default=[])
         return found
 
     def rewind(self, cut: int) -> None:
@@ -163,7 +163,7 @@ class StoredRun:
             if crashed and not logs:
                 continue
             needed = (0, 0) if crashed else placement.closed_at
-            copies = [copy for copy in logs if copy[1][-1].state.stamp >= needed]
+            copies = [copy for copy in logs if copy[1][-1].state.log_index >= needed]
             state = next(self._sound(shard, copies), None)
             if state is None:
                 raise ConfigError(
@@ -343,7 +343,7 @@ class StoredRun:
                 failure = error
         synced = placement.synced and placement.closed_at == NEVER
         needed = placement.floor if synced else placement.closed_at
-        if failure and not any(log[-1].state.stamp >= needed for _, log in logs):
+        if failure and not any(log[-1].state.log_index >= needed for _, log in logs):
             raise ConfigError(
                 f"a copy of the steps of the ranks on {placement.shard} cannot be read, and no "
                 f"other is known to have them all: {failure}"
@@ -371,7 +371,7 @@ class StoredRun:
         for disk, log in copies:
             for digest, place in (item for record in log for item in record.places.items()):
                 self._copies.setdefault(digest, []).append((disk, shard, place))
-        for _, log in sorted(copies, key=lambda copy: copy[1][-1].state.stamp, reverse=True):
+        for _, log in sorted(copies, key=lambda copy: copy[1][-1].state.log_index, reverse=True):
             state = self._replayed(log)
             try:
                 for blob in freeze(state)[1]:

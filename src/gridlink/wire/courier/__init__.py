@@ -2,6 +2,6 @@
 
 Python decides ahead. At the producer it gives an *order* for each pull, and the courier packs and
 sends the bundle when the last rank commits. At the consumer it gives a *landing* for each read, and
-the courier lands the bundles there and stamps the board. Both use ordinary connections and frames,
+the courier lands the bundles there and tags the board. Both use ordinary connections and frames,
 so either end may be Python's, and whatever the courier cannot do is left to Python.
 """

@@ -166,7 +166,7 @@ FUNCTION(counts) {
 #define OF_MANY(name) {#name, py_##name, METH_VARARGS}
 static PyMethodDef functions[] = {
     OF_MANY(courier), OF_MANY(step), OF_ONE(news), OF_ONE(withdraw), OF_ONE(counts), OF_MANY(lane), OF_MANY(lend),
-    OF_MANY(allow_sending), OF_MANY(landing), OF_ONE(stop_stamping), OF_MANY(outlet), OF_MANY(aim), OF_MANY(order), {NULL}};
+    OF_MANY(allow_sending), OF_MANY(landing), OF_ONE(stop_tagging), OF_MANY(outlet), OF_MANY(aim), OF_MANY(order), {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__native(void) {

@@ -48,7 +48,7 @@ class Landings:
 
 
 class Landing:
-    """For one read. The courier stamps its line of the board, until it is taken over or ended."""
+    """For one read. The courier tags its line of the board, until it is taken over or ended."""
 
     def __init__(
         self, owner: Landings, time: int, memory: Buffer, lacking: list[int], line: Buffer
@@ -67,7 +67,7 @@ class Landing:
 
     def take_over(self, landed: Action) -> list[tuple[str, Buffer]]:
         """The bundles that have landed since the last call. `landed` is told of later ones."""
-        _native.stop_stamping(self._item)
+        _native.stop_tagging(self._item)
         owner, sizes, self._landed = self._owner, self._sizes, landed
         taken, self._taken = self._taken, sizes > 0
         return [

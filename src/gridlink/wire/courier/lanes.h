@@ -9,7 +9,7 @@ typedef struct {
     PyObject *names, *senders, *ending; /* A bundle's text is its sender's name, any epoch, and the ending. */
     PyArrayObject *memory, *sizes, *lacking;
     long long offset;
-    int64_t *line; /* of the board, while it may be stamped */
+    int64_t *line; /* of the board, while it may be tagged */
 } Landing;
 
 typedef struct {
@@ -61,19 +61,19 @@ static bool find_place(Lane *lane, Text whole, int64_t size) {
     return lane->landing = NULL, false;
 }
 
-/* As `Board.enter` and `Board.stamp` would. */
+/* As `Board.enter` and `Board.tag` would. */
 static void post(Lane *lane, int64_t size) {
     Landing *landing = lane->landing;
     const Sender *sender = sender_of(lane);
     __atomic_store_n(words_of(landing->sizes) + lane->sender, size, __ATOMIC_SEQ_CST);
     lane->item.courier->landed++;
     if (!landing->line) return tell(&landing->item, DUE);
-    int64_t *stamps = landing->line + 1, *place = stamps + PyArray_DIM(landing->lacking, 0) + 2 * lane->sender;
+    int64_t *tags = landing->line + 1, *place = tags + PyArray_DIM(landing->lacking, 0) + 2 * lane->sender;
     place[0] = landing->offset + sender->start, place[1] = size;
     for (const int64_t *group = sender->groups; *group >= 0; group++)
-        if (!--words_of(landing->lacking)[*group] && (stamps[*group] & STATE) == PENDING) {
-            __atomic_add_fetch(stamps + *group, READY - PENDING, __ATOMIC_SEQ_CST);
-            syscall(SYS_futex, (uint32_t *)(stamps + *group) + PY_BIG_ENDIAN, FUTEX_WAKE, INT_MAX, NULL, NULL, 0);
+        if (!--words_of(landing->lacking)[*group] && (tags[*group] & STATE) == PENDING) {
+            __atomic_add_fetch(tags + *group, READY - PENDING, __ATOMIC_SEQ_CST);
+            syscall(SYS_futex, (uint32_t *)(tags + *group) + PY_BIG_ENDIAN, FUTEX_WAKE, INT_MAX, NULL, NULL, 0);
         }
 }
 
@@ -160,7 +160,7 @@ FUNCTION(landing) {
     return new_item(&like, sizeof like, args, &like.item.courier->landings);
 }
 
-FUNCTION(stop_stamping) {
+FUNCTION(stop_tagging) {
     Landing *landing;
     if (!item_in(args, (void **)&landing)) return NULL;
     LOCKED(landing->item.courier) landing->line = NULL;

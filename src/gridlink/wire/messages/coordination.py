@@ -8,10 +8,10 @@ from gridlink.wire.records import (
     ComponentRecord,
     DiskState,
     EndedLives,
+    LogIndex,
     Mark,
     Placement,
     RunRecord,
-    Stamp,
 )
 from gridlink.wire.report import Failure, Health, Pace, ProgressSummary, RankReport, WaitEdge
 from gridlink.wire.seating import Seating
@@ -277,7 +277,7 @@ class Flush(Message):
 
 class Flushed(Message):
     shard: str
-    stamp: Stamp
+    log_index: LogIndex
 
 
 class Halted(Message):
