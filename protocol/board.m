@@ -3,7 +3,7 @@
 -- A rank may always turn to its holders instead, so there is no progress to check.
 
 type Flaw: enum {
-  none, no_second_look, stamps_repeat, no_time_check, ready_before_place, free_before_take_down,
+  none, no_second_look, tags_repeat, no_time_check, ready_before_place, free_before_take_down,
   free_board_first, keep_board, ahead_ignores_word, near_ignores_pin, pin_after_look };
 
 const FLAW: none; READS: 3; POSTINGS: 4; BUFFERS: 2; ASK: 0; PENDING: 1; READY: 2;
@@ -27,7 +27,7 @@ var
   idle: boolean;
 
 procedure tag(state: State); begin
-  if FLAW != stamps_repeat then serial := serial + 1; end;
+  if FLAW != tags_repeat then serial := serial + 1; end;
   line.tag.serial := serial; line.tag.state := state;
 end;
 

@@ -173,7 +173,7 @@ CASES = [
     flaw("slots", "free_on_pin_only", STUCK),
     # Rule 14
     flaw("board", "no_second_look", TORN),
-    flaw("board", "stamps_repeat", TORN),
+    flaw("board", "tags_repeat", TORN),
     flaw("board", "no_time_check", TORN),
     flaw("board", "ready_before_place", TORN),
     flaw("board", "free_before_take_down", TORN),

@@ -12,30 +12,30 @@ const
 
 type
   Holder: FAR..NEAR;
-  Stamp: record epoch: 0..JOBS; number: 0..(JOBS + 1) * JUMP; end;   -- Epoch 0 is an empty disk.
-  State: record stamp: Stamp; puts: 0..PUTS; end;
+  LogIndex: record epoch: 0..JOBS; number: 0..(JOBS + 1) * JUMP; end;   -- Epoch 0 is an empty disk.
+  State: record index: LogIndex; puts: 0..PUTS; end;
   Broker: record phase: enum {SERVING, JUMPED, HALTED, STORED, DEAD}; state, disk, old_disk: State; end;
 
 var
   broker: array [Holder] of Broker;
   log: array [0..1] of enum {EMPTY, WRITE, OTHER};
   call: enum {IDLE, ANSWERED, WAITING};
-  stopped: boolean;  closed_at: Stamp;             -- the coordinator's record
+  stopped: boolean;  closed_at: LogIndex;             -- the coordinator's record
   entries: 0..ENTRIES;  acknowledged: 0..PUTS;  over, finished: boolean;
 
-function reaches(a, b: Stamp): boolean; begin
+function reaches(a, b: LogIndex): boolean; begin
   return a.epoch > b.epoch | (a.epoch = b.epoch & a.number >= b.number);
 end;
 function serves(h: Holder): boolean; begin
   return !stopped & (broker[h].phase = SERVING | broker[h].phase = JUMPED);
 end;
 procedure count(h: Holder; by_so_many: 0..JUMP); begin
-  broker[h].state.stamp.number := broker[h].state.stamp.number + by_so_many;
+  broker[h].state.index.number := broker[h].state.index.number + by_so_many;
 end;
 
 startstate begin
   clear broker; clear log; call := IDLE; stopped := false; clear closed_at;
-  for h: Holder do broker[h].state.stamp.epoch := 1; end;
+  for h: Holder do broker[h].state.index.epoch := 1; end;
   entries := 0; acknowledged := 0; over := false; finished := false;
 end;
 
@@ -73,7 +73,7 @@ ruleset h: Holder do alias me: broker[h] do
     if me.phase = HALTED then me.phase := STORED; end;
   end;
 
-  rule "somebody copies a disk" !over & me.old_disk.stamp.epoch = 0 ==> begin me.old_disk := me.disk; end;
+  rule "somebody copies a disk" !over & me.old_disk.index.epoch = 0 ==> begin me.old_disk := me.disk; end;
 
   rule "a holder jumps, and serves on" FLAW = jump_before_seal & serves(h) & me.phase = SERVING ==>
   begin count(h, JUMP); me.phase := JUMPED; end;
@@ -93,8 +93,8 @@ rule "the coordinator records how far the shard got"
   stopped := true; clear closed_at;
   for h: Holder do
     if broker[h].phase = STORED
-       & (closed_at.epoch = 0 | reaches(closed_at, broker[h].disk.stamp) != (FLAW = close_at_latest))
-    then closed_at := broker[h].disk.stamp; end;
+       & (closed_at.epoch = 0 | reaches(closed_at, broker[h].disk.index) != (FLAW = close_at_latest))
+    then closed_at := broker[h].disk.index; end;
   end;
 end;
 
@@ -102,14 +102,14 @@ end;
 ruleset h: Holder; is_old: boolean do
   rule "a job finds a disk" stopped & !over ==> var found: State; begin
     found := is_old ? broker[h].old_disk : broker[h].disk;
-    if !reaches(found.stamp, closed_at) then
+    if !reaches(found.index, closed_at) then
       assert is_old | broker[h].phase != STORED "a disk that down wrote is refused";
       return;
     end;
     assert found.puts >= acknowledged "an old disk passes for the newest";
-    over := found.stamp.epoch = JOBS;
+    over := found.index.epoch = JOBS;
     if over then return; end;
-    found.stamp.epoch := found.stamp.epoch + 1; acknowledged := found.puts;
+    found.index.epoch := found.index.epoch + 1; acknowledged := found.puts;
     for k: Holder do broker[k].phase := SERVING; broker[k].state := found; broker[k].disk := found; end;
     clear log; call := IDLE; stopped := false; clear closed_at;
   end;

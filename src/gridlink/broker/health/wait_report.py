@@ -50,7 +50,7 @@ def report(
             found.closed, found.time = member.closed and not void, member.time
             found.is_old = member.generation < view.run.generation
             found.ended = member.closed and not member.unwinding
-            found.host, found.pid, found.checkpoints = member.host, member.pid, member.marks
+            found.host, found.pid, found.checkpoints = member.host, member.pid, member.incomplete
             found.outputs = {
                 name: unsure.get((component, rank, name), (stream.next,))[0]
                 for name, stream in member.streams.items()

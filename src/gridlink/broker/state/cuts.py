@@ -109,7 +109,7 @@ def _has_got(coupling: Coupling, cursor: Cursor, cut: int) -> bool:
 
 def rewind(couplings: Mapping[str, Coupling], component: str, member: RankState, cut: int) -> None:
     """Forget the rank's puts at the cut and later, and its reads that are to be made again."""
-    member.checkpoint, member.marks = min(member.checkpoint, cut), ()
+    member.checkpoint, member.incomplete = min(member.checkpoint, cut), ()
     member.time = member.time and min(member.time, cut)
     for stream in member.streams.values():
         if (forgotten := count_due(stream.period, stream.boundary(cut), stream.next)) > 0:

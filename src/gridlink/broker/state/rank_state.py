@@ -110,7 +110,7 @@ class RankState(Struct):
     """Its last calls may have been forgotten."""
     checkpoint: int = 0
     time: int | None = None
-    marks: tuple[int, ...] = ()
+    incomplete: tuple[int, ...] = msgspec.field(default=(), name="marks")
     """The checkpoints that this life has taken, and does not know to be complete."""
     unwinding: bool = False
     """It closed while an exception was on its way through the model."""

@@ -137,7 +137,7 @@ class ShardState(Struct):
             self._connect(entry.component, member, {})
             self._note_inherited(entry.component, entry.rank, member)
         if member.life != entry.attachment[0]:
-            member.marks = ()
+            member.incomplete = ()
         member.life, member.generation, member.closed = entry.attachment[0], self.generation, False
         member.checkpointing = spec.restarts_alone
         if self.cannot_compare(spec) and self.untraced == "untold":
@@ -247,13 +247,13 @@ class ShardState(Struct):
 
     def checkpoint(self, member: RankState, time: int, complete: int = 0) -> None:
         member.checkpoint = max(member.checkpoint, time)
-        member.marks = (*(t for t in member.marks if complete < t != time), time)
+        member.incomplete = (*(t for t in member.incomplete if complete < t != time), time)
         self.stored = True
 
     def checkpoint_lives(self, component: str, time: int) -> dict[int, int]:
         """By rank, if all those here have taken this checkpoint."""
         members = self.members[component]
-        if all(time in member.marks for member in members.values()):
+        if all(time in member.incomplete for member in members.values()):
             return {rank: member.life for rank, member in members.items()}
         return {}
 
