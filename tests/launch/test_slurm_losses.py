@@ -8,7 +8,7 @@ from gridlink.errors import ConfigError
 from gridlink.launch.slurm.domains import domains_of
 from gridlink.wire import stamp
 from tests.harness import wait_until
-from tests.launch.runs import EVERY_STEP, coupled, reads
+from tests.launch.runs import EVERY_STEP, MODEL, STEPS, coupled, reads
 from tests.launch.test_slurm import submit  # noqa: F401
 from tests.launch.test_slurm_needs_evidence import ONE_WAY, held
 from tests.launch.test_slurm_spares import AT_STEP_6
@@ -112,6 +112,29 @@ def test_ranks_double_up_when_more_nodes_are_lost_than_there_are_spares(at_step_
     submit(run, nodes=5, spares=1, steer=steer).result()
     require_finished_in_one_job(run)
     assert "node5 takes its place" in output(run) and "Its ranks double up on" in output(run)
+
+
+@pytest.mark.parametrize("ranks", [6, 4], ids=["on a shared node", "on its own node"])
+def test_a_component_that_had_finished_starts_again_without_a_lost_node(start_run, submit, ranks):  # noqa: F811
+    text = 'storage.recover = "together"\n'
+    for name, port in [
+        ("viewer", 'inputs.sea = { from = "ocean.state", max_behind = 20 }'),
+        ("ocean", 'outputs.state = { every = 1, fields = ["x"] }'),
+    ]:
+        text += f'[components.{name}]\ncommand = "{MODEL} {name} {STEPS}"\n{port}\n'
+        text += f"ranks = {ranks}\ncheckpoint_every = 4\n"
+    run = start_run(text, up=False)
+    (run.path / "hold-viewer-6").touch(), (run.path / "crash-viewer-0-8").touch()
+    steer = f"""
+        until [ $(ls viewer.*.held | wc -l) = {ranks} ]; do sleep 0.1; done
+        while squeue --steps --format=%j | grep -q ocean; do sleep 0.1; done
+        until gridlink status --dir run | grep -q "Two copies for"; do sleep 0.1; done
+        {lose("node2")} {said("node2 (is lost|does not answer)")} {FINISH}
+    """
+    submit(run, nodes=2 + ranks // 3, spares=1, steer=steer).result()
+    assert "All components finished" in output(run), output(run)
+    assert "ocean 0 begins at 0 on node2" in output(run)
+    assert all(reads(run, "viewer", rank)[-4:] == EVERY_STEP[8:] for rank in range(ranks))
 
 
 @pytest.mark.parametrize("lock", ["kept", "freed"])

@@ -66,7 +66,7 @@ class ComponentSteps:
         return next((other for other in free if job.room(other) >= seats[node]), "")
 
     def move(self, node: str, heir: str, struck: list[str]) -> None:
-        """The struck components' steps are doomed, and begin again with the heir."""
+        """The struck components' steps are doomed. A finished one may yet begin again too."""
         for name, hosts in self._layout.items():
             self._layout[name] = [heir if host == node else host for host in hosts]
         self._renew(struck)
@@ -78,11 +78,11 @@ class ComponentSteps:
             raise ConfigError(f"On the other nodes, {counted}.")
         self._renew(list(self.tasks))
 
-    def _renew(self, names: list[str]) -> None:
-        for name in names:
-            task, moved = self.tasks[name], self._task(name)
+    def _renew(self, doomed: list[str]) -> None:
+        for name, task in self.tasks.items():
+            moved = self._task(name)
             task.argv, task.variables, task.files = moved.argv, moved.variables, moved.files
-            task.doomed = True
+            task.doomed |= name in doomed
 
     def _group_named_by(self, component: str) -> Group:
         number, groups = self._specs[component].het_group or 0, self._job.groups
