@@ -17,7 +17,7 @@ It saves about 30 lines, far from the 450 that were estimated together with the 
 
 ## Left as it was
 
-- `client/putting/stamps.py` infers a record's spacing, but only to refuse a put. It never moves a value. Without the inference, a
+- `client/putting/dates.py` infers a record's spacing, but only to refuse a put. It never moves a value. Without the inference, a
   date must lie within the output's `every`. That saves about 20 lines, and refuses every model that holds a daily record through hourly
   puts, as the manual allowed. Without any check, a file that has run out is put for ever in silence.
 - A stand-in's mask and its gate belong with edits at a cut.
