@@ -200,3 +200,13 @@ def test_a_last_day_without_its_last_put_is_named_and_a_lag_gives_it(start_run, 
     assert len(names(run.dir / "archive")) == files
     for words in ("sea_2030-02-01.nc is not written", "its last put", 'lag = "6h"'):
         assert said.count(words) == (files == 2)
+
+
+def test_so_is_one_that_run_end_cuts_short_though_its_producer_is_still_at_work(start_run):
+    run = start_run(with_archiver(1).replace("[run]", '[run]\nend = "3d"'))
+    rank = start_archiver(run)
+    with run.join("ocean", grid=ocean.grid()) as link:
+        for t in range(0, 2 * DAY + PERIOD, PERIOD):
+            link.put("surface", t, ocean.fields(t))
+        [said] = results([rank])
+    assert "sea_2030-02-01.nc is not written. The run ends first, so it lacks its last put" in said

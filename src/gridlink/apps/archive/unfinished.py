@@ -13,12 +13,15 @@ def unfinished(handle: RunHandle, run: RunSpec, coupling: Coupling, t: int) -> s
         (rank.outputs[read.output] for rank in ranks if read.output in rank.outputs), default=0
     )
     first, last = coupling.window(t)
+    cause = f"{coupling.producer} has ended, and"
+    if 0 < coupling.output.end <= last:  # The stream then ends before its producer does.
+        unput, cause = coupling.output.end, "The run ends first, so"
     if not first < unput <= last:
         return ""
     lacking = count_due(period, unput, last) + 1
     what = "its last put" if lacking == 1 else f"its last {lacking} puts"
     text = (
-        f"{coupling.producer} has ended, and it lacks {what}, up to {time_label(run, last)}. "
+        f"{cause} it lacks {what}, up to {time_label(run, last)}. "
         "A later job that puts on from there completes it."
     )
     if lacking == 1 and not read.lag:
