@@ -55,3 +55,38 @@ in one later run, but resent 80 times as much, and these machines drift by 20%. 
 | What is Halvard's overhead, with an archiver that finishes and more steps? | 60 |
 | How long does Halvard stall when a machine is destroyed, and is every value still right? | 60 |
 | What are the large demo's overhead and tail at the size of the target? Does a dense schedule run there? | 1,000 |
+
+## The answers
+
+These ran the source of 85710027, on one set of 60 machines. No value was wrong. The raw results were lost with the machine that had
+fetched them, so the figures are from notes made of them.
+
+**The exchange is better than 0.5.0's, and worse than 0.4.0's.** Each release ran three times, in turns, with 36 exchanges:
+
+| | This release | 0.5.0 | 0.4.0 |
+| --- | --- | --- | --- |
+| Exchange without a checkpoint, p50, ms | 258, 177, 178 | 196, 217, 250 | 227, 108, 118 |
+| Its p99 | 671, 239, 358 | 279, 605, 659 | 442, 257, 350 |
+| One rank's calls, p50 | 96–100 | 118–123 | 57–61 |
+| Processor ms for an exchange, in all ranks and all brokers | 1,820; 1,960 | 1,900; 2,430 | 1,110; 1,280 |
+
+The medians' ratios, 0.82 and 1.5, are close to those of the processor time, 0.87 and 1.6. So here the exchange is bound by the one core,
+and [the profile on one host](where-the-step-goes.md) is the place to look. This release's first run was slower than any of 0.5.0's.
+
+**Halvard's overhead is 10.9 ± 2.8%, where 5 is the must.** That is over 192 steps, whose free length was 2,466 ms. The p99 is 50%. The null arm gave
+−0.2 ± 2.9, and the known 2% gave 3.6 ± 2.5.
+
+| For one step | ms | Share |
+| --- | --- | --- |
+| The roofline: ranks' and brokers' processor time on an average machine, with 26 ms that is used at rest too | 87 | 3.5% |
+| The exchange in that run, p50, which ends with the slowest machine | 293 | 11.9% |
+| The overhead | 269 | 10.9% |
+
+So a step pays about one whole exchange, since the global sum waits for the slowest machine. That is three times an average machine's processor time.
+The machines' uneven speeds and the tunnel's use of the core are the likely causes, and were not measured apart. Four shards moved in that run with no
+fault given. The cause was not found.
+
+**A destroyed machine,** with one spare: its shard moved after 1.15 s. The 512 ranks of its component started again after 7.1 s, had joined after 15.0 s,
+and had frames after 15.3 s. The other models' longest wait was 16.3 s. There were seven shard moves in all, and 2.8 billion values were checked.
+
+**1,000 machines were refused again.** So the large demo's overhead and a dense schedule are known only on 500.
