@@ -87,7 +87,6 @@ def test_a_fine_polygon_does_not_bear_its_sources_rounding_alone(east=280.11):
     promised(abs(found - 1).max() < np.spacing(np.float32(280)), found)
 
 
-@open_bug("values15/08")
 def test_a_fine_polygon_among_coarse_ones_does_not_bear_that_rounding_alone():
     test_a_fine_polygon_does_not_bear_its_sources_rounding_alone(east=281)
 

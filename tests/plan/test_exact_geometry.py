@@ -6,6 +6,7 @@ import pytest
 from gridlink.config.spec import ReadField
 from gridlink.grids.edges import ROUND_OFF
 from gridlink.grids.grid import Grid
+from gridlink.regrid.export import write_map
 from gridlink.regrid.weights import weights
 from tests.grids.gridfiles import quads
 from tests.grids.shapes import delivered
@@ -94,6 +95,20 @@ def test_edges_that_come_from_32_bit_numbers_are_not_exact(kind, derived):
     source, target = ours(LON, LAT, mask=None), ours(derived(LON), derived(LAT), mask=None)
     field = np.ma.array(VALUES, mask=~IS_SEA.ravel())
     assert read(couple(), source, target, field)[0].tolist() == field.tolist()
+
+
+@each_source
+@each_target
+@pytest.mark.parametrize("steps", [[30] * 3, [10] * 9, [1] * 90, [1] * 50 + [10] * 4], ids=len)
+@pytest.mark.parametrize("mapped", [False, True])
+def test_a_uniform_flux_from_a_rounded_grid_stays_uniform(theirs, ours, steps, mapped, tmp_path):
+    origin = np.array([[280.1], [45.1]])
+    source = theirs(*(origin + 0.1 * np.arange(-1, 11)).astype("f4"), mask=None)
+    target = ours(*origin + 0.01 * np.cumsum([0, *steps]), mask=None)
+    if mapped:
+        write_map(tmp_path / "map.nc", "conservative", source.cells(), target.cells(), 1)
+    coupling = couple(normalize="cell", weights=str(tmp_path / "map.nc") * mapped)
+    np.testing.assert_allclose(read(coupling, source, target, np.ones(121)), 1, 1e-9)
 
 
 @each_source

@@ -72,11 +72,19 @@ def test_a_total_counts_once_across_the_targets_seam(kind, types, west, strays):
 def test_a_flux_is_conserved(kind, types, normalize, strays):
     source, target = grids(kind, types, (None, IS_SEA if strays == "nearest" else None))
     flux = VALUES * (np.arange(source.size) % 150 < 149)  # The last column has two areas.
+    if (normalize, strays) == ("cell", "drop"):  # What lies on the rim as given is not conserved.
+        flux *= np.pad(np.ones((10, 148)), 1).ravel()
     values, fractions = read(couple(normalize=normalize, strays=strays), source, target, flux)
     received = values.filled(0) * (fractions if normalize == "covered" else 1)
     assert received @ target.area.ravel() == pytest.approx(flux @ source.area.ravel(), 1e-13)
 
 
-def test_a_part_of_a_merge_leaves_nothing_to_the_rest(kind, types):
-    _, fractions = read(couple(merge_begins=0), *grids(kind, types))
-    np.testing.assert_allclose(fractions, 1, 1e-10)
+@pytest.mark.parametrize("key", [{"merge_begins": 0}, {"normalize": "cell"}], ids=str)
+def test_a_merge_and_a_flux_over_whole_cells_take_the_edges_as_given(kind, types, key):
+    source, target = grids(kind, types)
+    _, fractions = read(couple(**key), source, target)
+    np.testing.assert_allclose(fractions.reshape(12, 150)[1:-1, 1:-1], 1, 1e-12)
+    flux = VALUES * np.pad(np.ones((10, 148)), 1).ravel()
+    values, fractions = read(couple(**key), source, target, flux)
+    received = values * (1 if "normalize" in key else fractions)
+    assert received @ target.area.ravel() == pytest.approx(flux @ source.area.ravel(), 1e-13)

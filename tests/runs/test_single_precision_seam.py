@@ -127,8 +127,8 @@ def test_each_shard_of_a_large_cluster_learns_the_size_of_the_largest_cells():
 def test_two_shards_agree_whether_their_common_edge_moves(story, east):
     run = story("""
         components.a = { ranks = 1, outputs.out = { every = 1, fields = ["t"] } }
-        components.b = { ranks = 2, inputs.in = { from = "a.out", normalize = "cell" } }
-        components.c = { ranks = 1, inputs.in = { from = "a.out", normalize = "cell" } }
+        components.b = { ranks = 2, inputs.in = "a.out" }
+        components.c = { ranks = 1, inputs.in = "a.out" }
     """)
     source = Grid.rectilinear(np.array([279.1, 280.1, 281.1], "f4"), [0, 1])
     grid = Grid.polygons(*map(quads, np.meshgrid([280.09, 280.1, east], [0.5, 0.51])))
@@ -137,6 +137,22 @@ def test_two_shards_agree_whether_their_common_edge_moves(story, east):
             stack.enter_context(run.link("b", n, f"b{n}", grid=grid, cells=[n])) for n in (0, 1)
         ]
         a.put("out", 0, {"t": np.ones((1, 2))})
-        found = [link.get("in", 0)["t"].item() for link in halves]
-        assert found == c.get("in", 0)["t"].ravel().tolist()
+        found = [link.get("in", 0).fraction("t").item() for link in halves]
+        assert found == c.get("in", 0).fraction("t").ravel().tolist()
         assert (found == pytest.approx([1, 1], 1e-9)) == (east < 281)
+
+
+@pytest.mark.parametrize("normalize", ["covered", "cell"])
+def test_coverage_has_a_sliver_only_where_the_read_has(start_run, normalize):
+    run = start_run(f"""
+        components.a = {{ ranks = 1, outputs.out = {{ every = 1, fields = ["t"] }} }}
+        components.b = {{ ranks = 1, inputs.in = {{ from = "a.out", normalize = "{normalize}" }} }}
+    """)
+    lon = np.array([0, 0.8, 2])
+    sea = Grid.rectilinear(lon, [0, 1], mask=[[False, True]])
+    with run.join("a", grid=sea) as a:
+        a.put("out", 0, {"t": np.ones((1, 2))})
+        with run.join("b", grid=Grid.rectilinear(lon.astype("f4"), [0, 1])) as b:
+            coverage, fraction = b.coverage("in"), b.get("in", 0).fraction("t")
+    assert coverage.tolist() == (fraction.tolist() if normalize == "cell" else [[0, 1]])
+    assert (fraction[0, 0] > 0) == (normalize == "cell")

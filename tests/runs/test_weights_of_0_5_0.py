@@ -46,6 +46,11 @@ def plan(loader, request, plan=PlanLoader._plan):
 
 PlanLoader._plan = plan
 """
+SNAPS_MERGES = """
+from gridlink.plan import planner
+
+planner.may_snap = lambda read: True
+"""
 EDGES = np.array([0, 0.8, 2])
 DOUBLE, SINGLE = (Grid.rectilinear(EDGES.astype(kind), [0, 1]) for kind in ("f8", "f4"))
 COAST = Grid.rectilinear(EDGES, [0, 1], mask=[[False, True]])
@@ -140,7 +145,19 @@ def test_a_sliver_counts_only_in_the_reads_that_had_begun(unpacked):
     assert "sea.in is planned again, and has corrected weights from its read at t=2" in logged(run)
 
 
-def test_a_merge_follows_its_parts_through_the_changeover(unpacked):
+@pytest.fixture
+def snapping(tmp_path, monkeypatch):
+    """These merges have kept their weights. Others have not, and this gives them their like."""
+    (tmp_path / "sitecustomize.py").write_text(SNAPS_MERGES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+
+
+def test_a_merge_keeps_its_weights(unpacked):
+    assert read(run := unpacked("merged").up(), SINGLE, 4, 4) == [[9, 10], [8, 9, 10]]
+    assert "corrected weights" not in logged(run)
+
+
+def test_a_merge_follows_its_parts_through_the_changeover(unpacked, snapping):
     assert read(unpacked("merged").up(), SINGLE, 4, 4) == [[9, 10], [8, -1, -1]]
 
 
@@ -155,7 +172,7 @@ def slivers_by_part(link):
     return [[frame.fraction("x", part=part).any() for frame in frames] for part in "ab"]
 
 
-def test_a_merges_parts_change_over_at_one_read(unpacked):
+def test_a_merges_parts_change_over_at_one_read(unpacked, snapping):
     with put_what_was_lost(run := unpacked("merged_with_a_lag")) as link:
         assert slivers_by_part(link) == [[True] * 4] * 2
         with run.join("land", grid=DOUBLE) as land:
@@ -182,7 +199,7 @@ def test_puts_before_the_agreement_do_not_move_it(
 def unplannable(folder, monkeypatch):
     """Gives the file that keeps one part from being planned."""
     (cause := folder / "cause").touch()
-    (folder / "sitecustomize.py").write_text(UNPLANNABLE.format(cause))
+    (folder / "sitecustomize.py").write_text(SNAPS_MERGES + UNPLANNABLE.format(cause))
     monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
     return cause
 

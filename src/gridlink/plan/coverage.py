@@ -12,7 +12,8 @@ from gridlink.plan.cell_query import SourceCells, target_cells, target_shares
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import Registration
 from gridlink.plan.sources import Sources
-from gridlink.plan.weighting import weighting
+from gridlink.plan.weighting import may_snap, weighting
+from gridlink.regrid.weights import rounding_for
 
 
 def plain(coupling: Coupling) -> Coupling:
@@ -38,12 +39,13 @@ def coverage(
     source_cells: Mapping[str, SourceCells],
     diameters: tuple[float, float],
 ) -> dict[int, Floats]:
-    """For each rank and position, of a `plain` coupling."""
+    """For each rank and position, from the sources that the `plain` coupling asked for."""
+    snaps, coupling = may_snap(coupling.input), plain(coupling)
     shares = target_shares(coupling, targets)
     target, places = target_cells(shares)
     cover = np.zeros(len(target))
     if source_cells:
         source, share = Sources(coupling, source_cells).cells, shares[min(shares)]
-        (only,) = field_groups(coupling)
-        cover = weighting(coupling, only, source, target, share, diameters, of_area=True).cover
+        (only,), rounding = field_groups(coupling), rounding_for(source, target, diameters) * snaps
+        cover = weighting(coupling, only, source, target, share, rounding, of_area=True).cover
     return {rank: cover[own] for rank, own in places.items()}

@@ -30,9 +30,10 @@ from gridlink.plan.routing import Inbox, Router
 from gridlink.plan.schedule import AssemblyPlan, Columns, Part, SendTable, ShardSchedule
 from gridlink.plan.sources import Sources
 from gridlink.plan.vectors_and_totals import refuse_doubts
-from gridlink.plan.weighting import Weighting, budget_areas, weighting
+from gridlink.plan.weighting import Weighting, budget_areas, may_snap, weighting
 from gridlink.regrid.alignment import closed
 from gridlink.regrid.sparse_operator import SparseOperator
+from gridlink.regrid.weights import rounding_for
 
 __all__ = ["Query", "SourceCells", "answer", "build", "query"]
 
@@ -117,6 +118,7 @@ def _demands(
 ) -> list[_Demand]:
     known: dict[tuple[Method, bool, bool, bool, bool], Weighting] = {}
     demands, ring, share = [], target, shares[min(shares)]
+    rounding = rounding_for(sources.cells, target, diameters) * may_snap(coupling.input)
     if closes_seam(coupling):
         others = (each.grids[coupling.input.grid] for each in fellows.values())
         around = target if target.rectilinear else as_owned([*others, *shares.values()])
@@ -124,7 +126,7 @@ def _demands(
 
     def weigh(coupling: Coupling, field_group: FieldGroup) -> Weighting:
         goal = ring if field_group.extensive else target
-        return weighting(coupling, field_group, sources.cells, goal, share, diameters, excused)
+        return weighting(coupling, field_group, sources.cells, goal, share, rounding, excused)
 
     for field_group in field_groups(coupling):
         if field_group.budget:

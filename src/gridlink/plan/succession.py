@@ -6,11 +6,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridlink.config.coupling import Coupling
+from gridlink.grids import edges
 from gridlink.grids.arrays import Ints, distinct, starts_of
 from gridlink.grids.cells import Cells
 from gridlink.plan import codec
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.schedule import Change, SendTable, ShardSchedule
+from gridlink.plan.weighting import may_snap
 from gridlink.regrid.alignment import closed
 from gridlink.regrid.weights import weights
 
@@ -30,10 +32,12 @@ def _without_notes(schedule: ShardSchedule) -> bytes:
 
 def moves_edges(coupling: Coupling, source: Cells, target: Cells) -> bool:
     """Whether today's weights differ from those of the edges as given, as in revision 2."""
+    rounding = edges.LAST_BIT * may_snap(coupling.input)
     for group in () if coupling.input.weights else field_groups(coupling):
-        ring = closed(target, target) if group.extensive else target
+        is_closed = group.extensive or coupling.input.strays == "nearest"
+        ring = closed(target, target) if is_closed else target
         given = weights(group.method, source, target, not group.extensive, rounding=0)
-        moved = weights(group.method, source, ring, not group.extensive)
+        moved = weights(group.method, source, ring, not is_closed, rounding)
         if codec.encode(given) != codec.encode(moved):
             return True
     return False

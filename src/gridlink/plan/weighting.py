@@ -11,7 +11,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.spec import InputSpec
 from gridlink.errors import ConfigError
 from gridlink.grids import edges
-from gridlink.grids.arrays import Bools, Floats, Ints, locate, sums
+from gridlink.grids.arrays import Floats, Ints, locate, sums
 from gridlink.grids.cells import Cells
 from gridlink.plan.field_groups import CONSERVING, FieldGroup
 from gridlink.plan.registration import LocalCells
@@ -20,7 +20,7 @@ from gridlink.regrid.nearest import closest
 from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.strays import spread_out, with_entries, with_strays
-from gridlink.regrid.weights import rounding_for, weights, whole_but_for_rounding
+from gridlink.regrid.weights import weights, whole_but_for_rounding
 
 _WHOLE = 5e-14
 """A cell whose covered share is this close to 1 is covered exactly."""
@@ -44,13 +44,21 @@ class Weighting(NamedTuple):
     """For a second-order map: the sources, in any shard, that must be valid equally often."""
 
 
+def may_snap(read: InputSpec) -> bool:
+    """Whether edges that only rounding parts may be joined, so that they leave no slivers.
+
+    A fraction then shows that rounding. So would a value under "cell", and the shares of a merge.
+    """
+    return read.normalize == "covered" and read.merge_begins is UNSET
+
+
 def weighting(
     coupling: Coupling,
     field_group: FieldGroup,
     source: Cells,
     target: Cells,
     share: LocalCells,
-    diameters: tuple[float, float],
+    rounding: float,
     excused: list[ConfigError] | None = None,
     of_area: bool = False,
 ) -> Weighting:
@@ -58,44 +66,42 @@ def weighting(
 
     With a list for them, refusals that an earlier release did not make are only added to `excused`.
 
-    Where rounding parts the two grids' edges, totals are kept, and the cover shows it. But one that
-    is `of_area` is 1 there, as is that of a merge's part, which must leave nothing to the rest.
+    Where edges move, by up to `rounding`, the cover shows it, unless it is to be one `of_area`.
     """
     read, method = coupling.input, field_group.method
     ratios, areas_file, sloped = None, "", None
     if field_group.extensive or (read.budget and method in CONSERVING):
         with _excusing(excused):
             _refuse_overruns(source, target, field_group.extensive)
-    rounded, rounding = np.zeros(len(target), bool), rounding_for(target, *diameters)
+    rounded, given = np.zeros(len(target), bool), target
+    in_model_areas = method in CONSERVING and read.areas == "model" and not field_group.extensive
+    if moves_strays := method in CONSERVING and read.strays == "nearest":
+        assert share.around is not None  # An integral must arrive only once, at a seam too.
+        target, grid = closed(target, share.around), closed(share.around, share.around)
     if read.weights:
         rows, areas_file, sloped = _by_map(read, field_group, source, target, excused)
     else:
-        by_source_area = field_group.extensive or (method in CONSERVING and read.areas == "model")
+        by_source_area = field_group.extensive or moves_strays or in_model_areas
         rows = weights(method, source, target, copies=not by_source_area, rounding=rounding)
         if method in CONSERVING:
             refuse_overlaps(source, rows.sources, f"{coupling.producer}'s grid")
-            rounded = whole_but_for_rounding(rows, source, target)
-    if rounded.any() and (of_area or read.merge_begins is not UNSET) and not field_group.extensive:
-        whole = rows.weights / np.where(rounded, rows.sums(), 1)[rows.targets()]
-        rows, rounded = structs.replace(rows, weights=whole), np.zeros_like(rounded)
-    moves_strays = method in CONSERVING and read.strays == "nearest"
-    in_model_areas = method in CONSERVING and read.areas == "model" and not field_group.extensive
+            rounded = whole_but_for_rounding(rows, source, target) if rounding else rounded
     if moves_strays:
-        within, grid = read.strays_within or np.inf, share.around
-        assert grid is not None
-        grid = closed(grid, grid) if field_group.extensive else grid
+        within = read.strays_within or np.inf
         if read.spread:
             rows = spread_out(source.counted(), target, grid, within, read.spread, rounding)
         else:
             rows = with_strays(rows, source.counted(), target, grid, within, rounding)
+        scale, target = target.area() / np.where(given.mask, given.area(), 1), given
+        rows = structs.replace(rows, weights=rows.weights * scale[rows.targets()])
     if in_model_areas:
         rows = _in_model_areas(rows, source, target)
     cover = rows.sums()
     cover[np.abs(cover - 1) < _WHOLE] = 1
     if not (read.weights or moves_strays or in_model_areas):
-        cover = np.where(rounded, cover, np.minimum(cover, 1))
+        cover = np.where(rounded, 1 if of_area else cover, np.minimum(cover, 1))
         if read.normalize == "cell" and not field_group.extensive:
-            rows = _at_most_whole(coupling, field_group, rows, rounded)
+            rows = _at_most_whole(coupling, field_group, rows)
     if field_group.extensive:
         ratios = _area_ratios(areas_file, rows, source, target)
         if field_group.per_area:
@@ -177,7 +183,7 @@ def _refuse_overruns(source: Cells, target: Cells, extensive: bool) -> None:
             )
 
 
-def _at_most_whole(coupling: Coupling, field_group: FieldGroup, rows: Rows, exempt: Bools) -> Rows:
+def _at_most_whole(coupling: Coupling, field_group: FieldGroup, rows: Rows) -> Rows:
     """Shrinks rows that round-off has made too large, so that a full cover never gives more.
 
     These are the kernel's own products and sums for that cover, and a lesser one cannot give more.
@@ -187,7 +193,6 @@ def _at_most_whole(coupling: Coupling, field_group: FieldGroup, rows: Rows, exem
     row, shrunk, margin = rows.targets(), rows.weights, 1.0
     while True:
         over = np.max([sums(row, shrunk * full, len(rows)) / full for full in fulls], axis=0)
-        over[exempt] = 1
         if not (over > 1).any():
             return structs.replace(rows, weights=shrunk)
         shrunk = shrunk / np.where(over > 1, over * margin, 1)[row]

@@ -130,10 +130,11 @@ def closed(cells: Cells, around: Cells) -> Cells:
     `around` has at least those cells of the grid that touch these.
     """
     if cells.rectilinear:
-        within = cells.lon.clip(cells.lon[0] - 360, cells.lon[0] + 360)
-        apart, most = np.abs(within - cells.lon), edges.leeway_of_edges(cells.lon, edges.LAST_BIT)
+        lon = edges.closed(cells.lon, edges.LAST_BIT)
+        within = lon.clip(lon[0] - 360, lon[0] + 360)
+        apart, most = np.abs(within - lon), edges.leeway_of_edges(lon, edges.LAST_BIT)
         moves = (apart > edges.ROUND_OFF) & (apart <= most)
-        return structs.replace(cells, lon=np.where(moves, within, cells.lon))
+        return structs.replace(cells, lon=np.where(moves, within, lon))
     last = cells.lon[cells.mask].max(initial=-np.inf)
     again = around.mask[:, None] & (around.lon + 360 <= last + edges.LAST_BIT)
     seam = np.unique(around.lat[again] + 1j * (around.lon[again] + 360))  # By latitude first.
@@ -146,4 +147,4 @@ def closed(cells: Cells, around: Cells) -> Cells:
     apart = np.abs(other - own)
     most *= (other.imag < own.imag) | edges.is_rounded(own.imag) | edges.is_rounded(other.imag)
     lon[at] = np.where((apart > edges.ROUND_OFF) & (apart <= most), other.imag, own.imag)
-    return structs.replace(cells, lon=lon)
+    return cells if np.array_equal(lon[at], own.imag) else structs.replace(cells, lon=lon)

@@ -19,7 +19,7 @@ from gridlink.regrid.alignment import closed
 from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.rows import Rows, collect
 from gridlink.regrid.strays import with_strays
-from gridlink.regrid.weights import rounding_for, weights
+from gridlink.regrid.weights import weights
 
 _TITLES = {
     "conservative": "Conservative remapping",
@@ -86,10 +86,9 @@ def _fill(
         area_a, area_b = source.source_area(), target.area()
         written.append(writer.submit(_put_centres, file, source, "a"))
         written.append(writer.submit(_put_centres, file, target, "b"))
-        rounding = rounding_for(target, source.diameter(), target.diameter())
-        rows = weights(method, source, target, rounding=rounding)
+        rows = weights(method, source, target, rounding=0)  # Others use it as a plain sum.
         if strays:
-            rows = with_strays(rows, source.counted(), target, target.unmasked(), strays, rounding)
+            rows = with_strays(rows, source.counted(), target, target.unmasked(), strays, 0)
             rows = collect(len(rows), rows.targets(), rows.sources, rows.weights)
         written.append(writer.submit(_put_rows, file, rows))
         if method == "conservative":

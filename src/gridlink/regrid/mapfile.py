@@ -128,7 +128,8 @@ def true_overlaps(path: str | os.PathLike[str], source: Cells, target: Cells) ->
 
 def _true_overlaps(file: File, source: Cells, target: Cells) -> Rows:
     theirs, ours = _is_unmasked(file, "source", source), _is_unmasked(file, "target", target)
-    return weights("conservative", source.take(theirs), target.take(ours)).scattered(ours)
+    rows = weights("conservative", source.take(theirs), target.take(ours), rounding=0)
+    return rows.scattered(ours)
 
 
 def masks_any_source(path: str | os.PathLike[str], source: Cells) -> bool:

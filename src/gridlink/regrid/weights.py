@@ -20,12 +20,13 @@ _FINER = 3.5
 """Sizes beyond this ratio are unlike. It is no whole number, so that nested grids do not tie."""
 
 
-def rounding_for(target: Cells, source_diameter: float, target_diameter: float) -> float:
+def rounding_for(source: Cells, target: Cells, diameters: tuple[float, float]) -> float:
     """How far a target's edges may move. The diameters are the greatest in each whole grid.
 
-    Only a lattice's cells can share a coarse source's rounding. A fine polygon would bear it alone.
+    Only a lattice's cells can share a coarse box's rounding. Other fine cells would bear it alone.
     """
-    return edges.LAST_BIT * (target.rectilinear or source_diameter < _FINER * target_diameter)
+    is_shared = source.boxed and target.rectilinear
+    return edges.LAST_BIT * (is_shared or diameters[0] < _FINER * diameters[1])
 
 
 def weights(

@@ -120,7 +120,7 @@ class CoverageJob(_Questions):
                 (s, codec.decode(answer, planner.SourceCells)) for s, answer in answers.items()
             )
             self._work(
-                lambda: coverage(coupling, tile, dict(source_cells), self._diameters), covered
+                lambda: coverage(self._input, tile, dict(source_cells), self._diameters), covered
             )
 
         def covered(shares: dict[int, Floats]) -> None:
