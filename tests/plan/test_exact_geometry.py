@@ -112,6 +112,20 @@ def test_a_uniform_flux_from_a_rounded_grid_stays_uniform(theirs, ours, steps, m
 
 
 @each_source
+@each_target
+@pytest.mark.parametrize("types", [("f4", "f8"), ("f8", "f4")], ids="-".join)
+@pytest.mark.parametrize("fine", [0.01, 0.001])
+def test_a_fine_cell_and_its_coarse_neighbour_move_their_edge_alike(theirs, ours, types, fine):
+    origin = np.array([[280.1], [45.1]])
+    source = theirs(*(origin + 0.1 * np.arange(1, 6)).astype(types[0]), mask=None)
+    steps = np.cumsum([0, *[0.1, 0.1 - fine, fine] * 3])
+    target, flux = ours(*(origin + steps).astype(types[1]), mask=None), 1 + np.arange(16.0)
+    assert read(TOTAL, source, target, flux)[0].sum() == pytest.approx(flux.sum(), 1e-12)
+    received = np.multiply(*read(couple(), source, target, flux)).filled(0) @ target.area.ravel()
+    assert received / (flux @ source.area.ravel()) == pytest.approx(1, 1e-12)
+
+
+@each_source
 @pytest.mark.parametrize("kind", ["polygons", "boxes"])
 @pytest.mark.parametrize("types", [("f4", "f8"), ("f8", "f4")], ids="-".join)
 @pytest.mark.parametrize("strays", ["drop", "nearest"])

@@ -65,6 +65,14 @@ def test_triangles_keep_each_total_and_leave_no_specks(kind, types, stride, way)
     np.testing.assert_allclose(shares[is_inner], 1, 1e-12)
 
 
+@pytest.mark.parametrize("types", [("f8", "f4"), ("f4", "f8")], ids="-".join)
+def test_an_edge_that_bulges_into_a_source_once_it_is_moved_takes_its_share(types):
+    lines = np.array([[280.1], [60]]) + 0.02 * np.arange(9)
+    lon, lat = lines.astype(types[1])
+    source, target = triangles(*lines[:, 1:-1].astype(types[0])), triangles(lon[::2], lat)
+    assert read(TOTAL, source, target, np.ones(72))[0].sum() == pytest.approx(72, 1e-11)
+
+
 def test_a_corner_that_is_given_at_two_turns_moves_as_one():
     lon, lat = map(quads, np.meshgrid(LON[140:145].astype("f4"), np.arange(4.0)))
     lon[:, ::2] -= 360

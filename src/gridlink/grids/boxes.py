@@ -9,7 +9,7 @@ from functools import reduce
 
 import numpy as np
 
-from gridlink.grids import edges, polygons
+from gridlink.grids import cover, edges, polygons
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.readings import replaceable
 from gridlink.grids.search import BoxTree
@@ -114,11 +114,11 @@ class Index:
 
 
 def meet(ours: Floats, theirs: Floats) -> Bools:
-    """For each pair of boxes, whether they have more than round-off in common."""
+    """For each pair of boxes, whether they are so near that any cover gives them a common bin."""
     apart = (ours[:, ::2] + ours[:, 1::2] - theirs[:, ::2] - theirs[:, 1::2]) / 2
     apart[:, 0] -= 360 * np.rint(apart[:, 0] / 360)
     reach = (ours[:, 1::2] - ours[:, ::2] + theirs[:, 1::2] - theirs[:, ::2]) / 2
-    return np.asarray((reach - np.abs(apart) > edges.ROUND_OFF).all(axis=1))
+    return np.asarray((reach - np.abs(apart) > -cover.SLACK).all(axis=1))
 
 
 def _from_greenwich(boxes: Floats) -> Floats:

@@ -9,7 +9,7 @@ import numpy as np
 from gridlink.grids.arrays import Bools, Floats, Ints
 
 _Spans = tuple[tuple[slice, slice], tuple[Ints, ...]]
-_SLACK = 1e-3
+SLACK = 1e-3
 """Degrees added all round a box, so that copies of a cell that differ by rounding go together."""
 
 
@@ -80,7 +80,7 @@ class Lookup:
 def _spans(boxes: Floats, rows: int) -> _Spans:
     """The window that the boxes take up, on a map that goes twice round the sphere, and their
     half-open ranges of bins within it: left, right, bottom and top."""
-    padded = boxes + np.array([-_SLACK, _SLACK, 90 - _SLACK, 90 + _SLACK])
+    padded = boxes + np.array([-SLACK, SLACK, 90 - SLACK, 90 + SLACK])
     west, east, south, north = np.floor(padded * (rows / 180)).astype(np.int64).T
     left = west % (2 * rows)
     right = left + np.minimum(east - west + 1, 2 * rows)

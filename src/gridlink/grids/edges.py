@@ -133,26 +133,28 @@ def rounding_of(lines: tuple[Floats, ...], rounding: float) -> float:
     return rounding * any(2 * is_rounded(x).sum() > (~is_short(x)).sum() for x in lines)
 
 
-def onto(values: Floats, low: Floats, high: Floats, most: Floats | float) -> Floats:
+def onto(
+    values: Floats, low: Floats, high: Floats, most: Floats | float, parts: int = 1000
+) -> Floats:
     """Each value, or else that end of its interval from which only rounding parts it.
 
-    Rounding is up to `most` degrees, and a thousandth of the interval.
+    Rounding is up to `most` degrees, and one of so many `parts` of the interval.
     """
     end = np.where(values - low < high - values, low, high)
     apart = np.abs(end - values)
-    is_rounded = (apart > ROUND_OFF) & (apart <= np.minimum(most, (high - low) / 1000))
+    is_rounded = (apart > ROUND_OFF) & (apart <= np.minimum(most, (high - low) / parts))
     return np.where(is_rounded, end, values)
 
 
 def leeway(widths: Floats, rounding: float) -> Floats:
-    """How far the edges of target cells may be moved. Fine cells must keep their shape."""
-    return np.minimum(rounding, widths / 1000)
+    """How far cells' corners may move. Neighbours must agree, so only the tiniest hold back."""
+    return np.minimum(rounding, widths / 4)
 
 
 def leeway_of_edges(lines: Floats, rounding: float) -> Floats:
     """For each edge, so that the cells on both its sides move it alike."""
     widths = np.pad(np.abs(np.diff(lines)), 1, "edge")
-    return leeway(np.minimum(widths[:-1], widths[1:]), rounding)
+    return np.asarray(np.minimum(rounding, np.minimum(widths[:-1], widths[1:]) / 1000))
 
 
 def closed(lon: Floats, rounding: float) -> Floats:

@@ -95,7 +95,8 @@ def _onto_lines(
     low, high = sides(lines, own)
     turn = edges.whole_turns(own - (low + high) / 2)
     width = np.diff(cells.boxes()[:, 2 * axis : 2 * axis + 2])
-    line = edges.onto(own, low + turn, high + turn, np.minimum(rounding, width / 100))
+    parts = 1000 if are_targets or lines.ndim == 1 else 4  # Unlike target boxes must agree.
+    line = edges.onto(own, low + turn, high + turn, edges.leeway(width, rounding), parts)
     near = np.nonzero(line != own)
     ours, theirs = own[near], line[near]
     is_original = _is_copy(theirs, ours)

@@ -81,7 +81,7 @@ def weights(
 def whole_but_for_rounding(rows: Rows, source: Cells, target: Cells) -> Bools:
     """For each conservative row: is it only by its moved edges that its sum is not 1?"""
     total, across = rows.sums(), target.diameters()
-    rim = 4 * np.radians(np.minimum(across / 100, edges.LAST_BIT)) * np.radians(across)
+    rim = 4 * np.radians(edges.LAST_BIT) * np.radians(across)
     excess = np.abs(total - 1)
     found: Bools = (total > 0) & (excess > edges.ROUND_OFF) & (excess * target.area() < rim)
     if found.any():
