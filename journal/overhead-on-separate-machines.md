@@ -90,3 +90,11 @@ fault given. The cause was not found.
 and had frames after 15.3 s. The other models' longest wait was 16.3 s. There were seven shard moves in all, and 2.8 billion values were checked.
 
 **1,000 machines were refused again.** So the large demo's overhead and a dense schedule are known only on 500.
+
+## What those answers left open
+
+| Question | Machines |
+| --- | --- |
+| What does the bare probe with two copies take for Halvard's pieces on these machines? | 60 |
+| How much of the core goes to the tunnel, and how much slower is the slowest machine? | 60 |
+| Why do shards move with no fault? | 60 |
