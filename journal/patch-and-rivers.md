@@ -14,7 +14,11 @@ sum of a row's absolute weights on random masks, and the mean error from a tripo
 | 0.05, 0.05, 1.5 (chosen) | 10.7 | 1.09e-3 |
 | 0.05, 0.2, 1.5 | 10.7 | 1.12e-3 |
 
-So a row whose sum is over 5 stays bilinear. The mean error is of third order, and that of the polar rows nearer second.
+So a row whose sum is over 5 stays bilinear. The mean error is of third order.
+
+A grid's pole was at first treated as a coast, since the cells that meet there are not all neighbours. Beyond the last
+row's centres the quadratics then extrapolated, and were three times worse than bilinear: 4.1e-3 against 1.4e-3, from 5°.
+Each polar cell now also fits the cell opposite, and that error is 1.5e-5.
 
 ## Strays
 

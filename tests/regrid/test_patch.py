@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gridlink.grids.arrays import sums
+from gridlink.grids.grid import Grid
 from gridlink.regrid.weights import weights
 from tests.plan.exchange import globe, tripolar
 from tests.plan.test_methods import continents, smooth
@@ -18,6 +19,13 @@ def errors(method, source, target):
 def test_it_is_of_third_order():
     coarse, fine = (abs(errors("patch", globe(2 * n, n), globe(250, 131))).mean() for n in (20, 40))
     assert coarse / fine > 7
+
+
+@pytest.mark.parametrize("columns", [72, 71])
+def test_a_pole_is_no_coast(columns):
+    cap = Grid.rectilinear(np.linspace(0, 360, 51), np.linspace(87, 90, 7))
+    patch, bilinear = (errors(each, globe(columns, 36), cap) for each in ("patch", "bilinear"))
+    assert abs(patch).max() < abs(bilinear).max() / 5
 
 
 @pytest.mark.parametrize(

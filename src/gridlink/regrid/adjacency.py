@@ -3,7 +3,7 @@
 import numpy as np
 
 from gridlink.grids import boxes, polygons, search
-from gridlink.grids.arrays import Ints, distinct, spread, starts_of
+from gridlink.grids.arrays import Floats, Ints, distinct, dot, spread, starts_of
 from gridlink.grids.cells import Cells
 from gridlink.grids.edges import SINGLE_PRECISION
 
@@ -18,7 +18,8 @@ class Vertices:
         corners = cells.corners()
         self._cells, each = max(len(cells), 1), corners.shape[1]
         tolerance = np.repeat(polygons.tolerance(cells.area(), cells.diameters()), each)
-        first = search.coinciding(corners.reshape(-1, 3), tolerance)
+        self._points = corners.reshape(-1, 3)
+        first = search.coinciding(self._points, tolerance)
         self._of_corner = first.reshape(-1, each)
         corner, cell = _touching(cells, each)
         pairs = distinct(first[corner] * self._cells + cell)
@@ -40,6 +41,21 @@ class Vertices:
         cell = corner // self._of_corner.shape[1]
         other = self._members[self._starts[vertex][corner] + step]
         return np.divmod(distinct((cell * self._cells + other)[chosen[cell] != other]), self._cells)
+
+    def across_poles(self, chosen: Ints, centres: Floats) -> tuple[Ints, Ints]:
+        """Further pairs: of a cell at a grid's pole, and the one that lies most nearly opposite."""
+        from scipy.spatial import KDTree
+
+        cell, corner = np.nonzero(self.counts[self._of_corner[chosen]] > _CROWDED)
+        pairs = distinct(self._of_corner[chosen[cell], corner] * self._cells + cell)
+        vertex, cell = np.divmod(pairs, self._cells)
+        pole, other = self._points[vertex], np.empty_like(cell)
+        away = centres[chosen[cell]] - pole
+        for each in distinct(vertex):
+            ring, at = self._members[self._starts[each] : self._starts[each + 1]], vertex == each
+            other[at] = ring[KDTree(centres[ring]).query(pole[at] - away[at])[1]]
+        is_across = dot(centres[other] - pole, away) < 0
+        return cell[is_across], other[is_across]
 
 
 def _touching(cells: Cells, each: int) -> tuple[Ints, Ints]:

@@ -45,7 +45,7 @@ def interpolate(source: Cells, target: Cells, blend: Rows) -> Rows:
     def fit(batch: slice) -> "csr_array":
         """For each cell a row for its own value, and then one for each term's coefficient."""
         own = used[batch]
-        cell, other = vertices.neighbours(own)
+        cell, other = np.hstack([vertices.neighbours(own), vertices.across_poles(own, centres)])
         places = dot((centres[other] - centres[own][cell])[:, None], axes[batch][cell])
         shares = _least_squares(cell, places, len(own))
         first, term = np.arange(len(own)) * (_TERMS + 1), np.arange(_TERMS + 1)[:, None]
