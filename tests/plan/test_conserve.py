@@ -103,6 +103,15 @@ def test_a_field_that_cancels_cannot_be_scaled(dtype):
         scaled(np.sin(np.arange(24) * np.pi / 12 + 1), dtype)
 
 
+@pytest.mark.parametrize("rule", ["scale", "add"])
+def test_an_integral_that_no_cell_can_take_is_not_dropped(rule):
+    made = coupling(rule, "nearest", fields={"f": FieldSpec()})
+    exchange, ones = Exchange(made, globe(24, 12), globe(3, 3)), np.ones(288)
+    assert exchange.read({"f": np.ma.array(ones, mask=True)})["fixed"][0].mask.all()
+    with pytest.raises(OutOfRange, match="nothing can take its integral"):
+        exchange.read({"f": np.ma.array(ones, mask=np.arange(288) > 0)})
+
+
 def test_a_field_of_zeros_needs_no_scaling():
     assert not scaled(0).any()
 

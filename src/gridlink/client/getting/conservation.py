@@ -50,6 +50,12 @@ def _correction(field_group: FieldGroup, rule: str, integrals: trailer.Integrals
             "of patch are, cannot be made to conserve. Mask those cells in the grid, or use "
             'method = "bilinear". Remove `conserve` to read the steps that are saved.'
         )
+    if not area and sum(wanted) != 0:
+        raise OutOfRange(
+            "its method gives no cell a valid source, so nothing can take its integral of "
+            f"{sum(wanted):g}. Remove `conserve` to read the steps that are saved, and use "
+            'method = "conservative".'
+        )
     if rule == "add":
         puts = field_group.arithmetic.steps if field_group.arithmetic.total else 1
         return fixup.constant(found, wanted, area / puts)
