@@ -104,6 +104,25 @@ def test_an_open_mean_outlasts_two_coasts_a_rewind_and_a_plain_restart(story, gr
     check_mean(run.link("air", grid=sky).get("ocean", 60))
 
 
+def test_ranks_with_their_own_corners_may_wet_a_halo_but_not_exchange_cells(story):
+    def join(rank, mask, border=12):
+        halo = (np.arange(24) >= border) != rank
+        grid = Grid.polygons(*corners, mask.ravel(), cells=np.arange(24), shape=(24,))
+        return run.link("ocean", rank, grid=grid, cells=np.arange(24), halo=halo), np.arange(24)
+
+    run, sky = story(with_a_mean(2)), all_corners(INDEX >= 0)
+    corners = globe(6, 4).cells().corner_degrees()
+    for job, mask in enumerate(COASTS):
+        if job:
+            remask(run)
+        if job == 1:
+            with pytest.raises(ConfigError, match="has taken cells of another"):
+                join(1, mask, border=9)
+        put_job([join(rank, mask) for rank in (0, 1)], 20 * job)
+        (air := run.link("air", grid=sky)).checkpoint(20 * job + 20)
+    check_mean(air.get("ocean", 60))
+
+
 def test_the_ranks_may_change_with_the_coast_and_after_it(story):
     run = story(with_a_mean(3))
     for job, (mask, ranks) in enumerate(zip(COASTS, [2, 3, 1], strict=True)):

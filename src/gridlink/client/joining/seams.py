@@ -42,8 +42,9 @@ def with_seams(
     if grid is not None and grid.held is None:
         wanted = wanted[~grid.mask.ravel()[wanted]]
     else:  # The rank cannot tell a cell that is masked from one that has gone to another rank.
-        wanted = np.setdiff1d(wanted, own.rows(name, False))
-        if remasks and olds.keys() - adopted:
+        wanted = np.setdiff1d(wanted, wet := own.rows(name, False))
+        others = (olds[rank].rows(name, True) for rank in olds.keys() - adopted)
+        if remasks and any(np.isin(wet, theirs).any() for theirs in others):
             raise ConfigError(
                 f"this rank gives only its own part of {grid_label(name)}, and has taken cells of "
                 "another. Change the masks in one job, and the decomposition in the next."
