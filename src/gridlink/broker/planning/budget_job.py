@@ -24,14 +24,21 @@ class BudgetJob:
         registry: Registry,
         coupling: Coupling,
         topic: str,
-        ended: Callable[[], None],
+        done: Callable[[], None],
+        failed: Callable[[Failure], None],
     ) -> None:
         self._epoch, self._registry, self._coupling = epoch, registry, coupling
         self._topic = f"{coupling.key}/budget{topic.removeprefix(coupling.key)}"
-        self._ended = ended
-        self._has_begun = False
-        self.outcome: dict[int, Route] | Failure | None = None
+        self._done, self._failed = done, failed
+        self._has_begun = self._has_failed = False
+        self.routes: dict[int, Route] | None = None
         self.review()
+
+    def retry(self) -> None:
+        """The cause of a failure may pass, as a lack of memory can."""
+        if self._has_failed:
+            self._has_begun = self._has_failed = False
+            self.review()
 
     def review(self) -> None:
         epoch, coupling = self._epoch, self._coupling
@@ -45,18 +52,22 @@ class BudgetJob:
             found = around_own(coupling.output.grid, ranks, producers)
             return {shard: Body.of(codec.encode(query)) for shard, query in found.items()}
 
-        self._registry.compute(coupling.producer, queries, self._ask, self._end)
+        self._registry.compute(coupling.producer, queries, self._ask, self._fail)
 
     def _ask(self, queries: dict[str, Body]) -> None:
-        self._registry.scatter(self._topic, m.QueryCells, queries, self._fill_in, self._end)
+        self._registry.scatter(self._topic, m.QueryCells, queries, self._fill_in, self._fail)
 
     def _fill_in(self, answers: dict[str, Buffer]) -> None:
         def fill_in() -> dict[int, Route]:
             cells = {shard: codec.decode(each, SourceCells) for shard, each in answers.items()}
             return own_routes(self._coupling, self._epoch.shard, cells)
 
-        self._registry.work(self._coupling.producer, fill_in, self._end, self._end)
+        self._registry.work(self._coupling.producer, fill_in, self._end, self._fail)
 
-    def _end(self, outcome: dict[int, Route] | Failure) -> None:
-        self.outcome = outcome
-        self._ended()
+    def _end(self, routes: dict[int, Route]) -> None:
+        self.routes = routes
+        self._done()
+
+    def _fail(self, failure: Failure) -> None:
+        self._has_failed = True
+        self._failed(failure)
