@@ -19,3 +19,4 @@ With a method that takes a neighbour's value, such as `nearest`, the file at the
 
 **The fix's own bug.** The next plain job's archiver was refused. It looked for its wider grid only in a carryover, which `down` removes.
 It now asks the run. The tests had given `--remask` or an edit to every job that followed.
+A stand-in's later widening was refused to it too, since only the stand-in's own grid was noted as widened. The archiver now notes its own.

@@ -184,9 +184,9 @@ class RunHandle:
         """Asks the run's next start for a carryover, without which no mask can widen."""
         widening.request(self.path).touch()
 
-    def note_widening(self, narrow: Grid, wide: Grid) -> None:
-        """After a carryover, a `join` then takes `wide`, which masks fewer cells, for `narrow`."""
-        widening.note(self.path, narrow.digest, wide.digest)
+    def note_widening(self, narrow: str, wide: Grid) -> None:
+        """After a carryover, a `join` takes `wide` for the grid with the digest `narrow`."""
+        widening.note(self.path, narrow, wide.digest)
 
     def may_remask(self, component: str) -> bool:
         """Whether the last edit was made with `--remask`, after the component had joined."""

@@ -9,7 +9,8 @@ from gridlink.apps.archive.layout import EARTH_RADIUS
 from gridlink.launch import local
 from gridlink.launch.rewind import rewind
 from tests.apps.test_archive import start_archiver
-from tests.harness import results
+from tests.bindings.netcdf_files import dataset
+from tests.harness import cli, results
 from tests.runs.stories import INDEX, globe
 from tests.runs.test_edits import edit
 
@@ -117,6 +118,27 @@ def test_the_plain_jobs_after_a_remask_that_dried_cells_go_on(start_run):
         one_day(run, sea, cells=INDEX[sea], remask=day == 1)
     found = xarray.load_dataset(run.dir / "archive/sea_2030-02-01.nc")
     np.testing.assert_allclose(found.v_fraction[0, :, 0] * 3, [0, 2, 1, 1], rtol=1e-6)
+
+
+@pytest.mark.parametrize("dry", [[], [2]], ids=["all are wet again", "one stays dry"])
+def test_a_stand_in_widens_after_a_remask_that_dried_cells(start_run, tmp_path, dry):
+    v = np.random.default_rng(0).uniform(250, 270, (3, 2, 4))
+    v[:2, :, 0] = v[1, 0] = v[2, 0, dry] = np.nan
+    dataset(v, "v", range(3), since="2030-02-01").to_netcdf(file := tmp_path / "v.nc")
+    text = DAILY.replace('"1d", reduce', '"3d", reduce')
+    run = start_run(text.replace("= 1\n", f'= 1\ncommand = "gridlink stand-in ocean {file}"\n'))
+    edges, centres = (range(0, 361, 90), [-90, 0, 90]), (range(45, 360, 90), [-45, 45])
+    for day in 0, 1:
+        local.up(run.spec, run.folder, remask=day == 1)
+        ranks = [start_archiver(run, rank=rank) for rank in range(2)]
+        grid = Grid.rectilinear(*edges, ~np.isnan(v[day]), centres=centres)
+        with run.join("ocean", grid=grid) as ocean:
+            ocean.put("out", day * DAY, {"v": v[day]}), ocean.checkpoint((day + 1) * DAY)
+        results(ranks), run.down()
+    done = cli("run", run.file, "--dir", run.dir)
+    assert not done.returncode, done.stderr
+    found = xarray.load_dataset(run.dir / "archive/sea_2030-02-01.nc").v[0]
+    np.testing.assert_allclose(found, np.nanmean(v, axis=0))
 
 
 def test_a_month_has_the_cells_of_a_rank_that_dries_in_it(start_run):

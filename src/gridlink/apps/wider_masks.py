@@ -38,7 +38,7 @@ def as_stored_or_wider(
             raise ConfigError(f"{found}, but {why} To go on without those values, add --keep-mask.")
         log.warning("%s. From now on, %s does not mask them.", found, component)
     for name in () if rejoined else wider:
-        handle.note_widening(stored[name], data.grids[name])
+        handle.note_widening(stored[name].digest, data.grids[name])
     return data
 
 

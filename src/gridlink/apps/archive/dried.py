@@ -22,19 +22,23 @@ def with_dried(
     if not digests or grid.digest in digests:
         return unchanged
     old, now = handle.stored_cells(who).get(name), grid.cells()
-    if not (old and _are_alike(old, now) and (dried := old.mask & ~now.mask).any()):
+    if not (old and _are_alike(old, now)):
         return unchanged
     reads = (each.input for each in consumer.couplings.values() if each.input.grid == name)
-    if handle.may_remask(who) and not any(read.seams for read in reads):
+    if (may_remask := handle.may_remask(who)) and not any(read.seams for read in reads):
         return unchanged
-    cells = Cells.merge([old.take(dried), now])
-    wide = _grid(cells, cells.mask)
-    if np.array_equal(cells.mask, old.mask):
-        (wide.digest,) = digests
-    if shown.digest == grid.digest:
-        shown = _grid(cells, now.mask)
-        shown.digest = grid.digest
-    return wide, shown, dried
+    wide, dried = grid, old.mask & ~now.mask
+    if dried.any():
+        cells = Cells.merge([old.take(dried), now])
+        wide = _grid(cells, cells.mask)
+        if np.array_equal(cells.mask, old.mask):
+            (wide.digest,) = digests
+        if shown.digest == grid.digest:
+            shown = _grid(cells, now.mask)
+            shown.digest = grid.digest
+    for digest in () if may_remask else digests - {wide.digest}:  # A stand-in's mask has widened.
+        handle.note_widening(digest, wide)
+    return wide, shown, dried if dried.any() else None
 
 
 def _are_alike(old: Cells, now: Cells) -> bool:
