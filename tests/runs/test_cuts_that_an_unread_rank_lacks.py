@@ -5,10 +5,10 @@ import pytest
 from scipy.sparse import csr_array
 
 from gridlink import Grid
-from tests.harness import PATIENCE
+from tests.harness import PATIENCE, wait_until
 from tests.plan.test_maps_keep_their_word import saved
 from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, pair, put
-from tests.runs.test_gain_needs_other_producer_ranks import await_release
+from tests.runs.test_edit_reaches_other_ranks import first_kept
 from tests.runs.test_redecompose import refused, resume
 from tests.runs.test_rewind import rewind
 
@@ -30,7 +30,7 @@ def with_the_south_far_ahead(story, read):
         air.get("ocean", 10, timeout=PATIENCE)
     south.checkpoint(20), put(south, *range(20, 300, 10), cells=SOUTH)
     north.checkpoint(20), air.checkpoint(20)
-    await_release(run, "ocean 0 out 200"), run.down()
+    wait_until(lambda: first_kept(run) > 210), run.down()
     return run
 
 

@@ -10,7 +10,6 @@ from gridlink.plan import codec
 from gridlink.wire import messages as m
 from tests.harness import PATIENCE, wait_until
 from tests.runs.stories import INDEX, NORTH, SOUTH, globe, pair, put
-from tests.runs.test_gain_needs_other_producer_ranks import await_release
 from tests.runs.test_redecompose import resume
 
 CUTS = {"checkpoint_every": 200}
@@ -44,22 +43,22 @@ def test_a_method_reaches_a_producer_rank_that_was_ahead(story, timing, air):
         for method in ("conservative", "bilinear")
     )
     job(run := story(text("conservative")), 40, 80).coverage("ocean")
-    await_release(run, "ocean 1 out 70"), run.down()
+    wait_until(lambda: first_kept(run, 1) > (90 if "lag" in timing else 60)), run.down()
     got = frames(job(resume(run, text("bilinear")), 130, 130), first, 130, timing)
     before = 8 if "lag" in timing else 3
     assert not np.allclose(old[-1], new[-1])
     np.testing.assert_array_equal(got, old[:before] + new[before:])
 
 
-def first_kept(run):
-    """Of the ocean's reads. A mean has no piece whose release could be awaited."""
+def first_kept(run, rank=0):
+    """Of an ocean rank's reads. A mean has no piece whose release could be awaited."""
     view = admin.browse(run.folder, PATIENCE)
     (key,), kept = view.couplings, {}
     for shard in list(view.placements):
         request = m.Inspect("kept", key, shard=shard, ticket=1)
         body = admin._ask_shard(run.folder, view.placements, request, PATIENCE)
         kept |= codec.decode(body.data, KeptReads)
-    return kept[0][0]
+    return kept[rank][0]
 
 
 def over_land(story, timing, air, shares):
