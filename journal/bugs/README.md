@@ -294,6 +294,9 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A saved mean was too small in partly valid cells, once its window had one put](level-06-mean-scaled-to-one-put.md)
 - [A consumer without checkpoints silently missed puts when its mean lengthened](level-07-puts-skipped-without-checkpoints.md)
 - [Two threads could read one rank's socket](lines-01-two-readers-of-one-socket.md)
+- [`conserve = "add"` dropped an integral that no cell could take](methods-01-add-drops-an-integral.md)
+- [A remask was refused to ranks that give their own corners and have halos](methods-02-remask-refused-to-halos.md)
+- [A producer's failed plan of a budget stood until the next epoch](methods-03-failed-budget-plan-stood.md)
 - [Near took a rank that it had dropped for dead](near-took-a-rank-that-it-dropped-for-dead.md)
 - [A get refused views that 0.4.0 filled rightly](numbers-01-whole-views-were-refused.md)
 - [`KELVIN` was refused in a Turkish locale](numbers-02-units-in-a-turkish-locale.md)
