@@ -79,6 +79,7 @@ OTHERS = {
     "failover --fault killed --fraction 0.1 --step-seconds 0.2 --gap 40": ("then its partner",),
     "idle --seconds 0.1": ("coordinator +broker", "etcd", "taskset"),
     "large_node --ranks 2 --cells 2000 --whole 220000 --steps 2": ("a rank's peak",),
+    f"methods {TINY}": ("spread / strays",),
     "oasis --ranks 1 --steps 12 --repeats 1": ("one group: Gridlink", "mpirun", "mpif90"),
     f"rewind --between 3 {SMALL_DEMO}": ("Exchange after",),
     "root_cause 0.001": ("dead rank .* ocean rank 2, which has no process",),
