@@ -33,9 +33,11 @@ def progress(level: Level) -> Progress:
                 nexts = [level.puts[name][output]]
                 if not view.specs[name].checkpoint_every:  # Its unread ranks may stay ahead.
                     nexts += (each.streams[output].next for each in stored_run.ranks(name).values())
-                last = max(nexts) - view.specs[name].outputs[output].every
+                old = view.specs[name].outputs[output]
+                last = max(nexts) - old.every
                 unput[key] = max(unput[key], round_up(spec.outputs[output].every, last + 1))
-                latest = latest if level.is_timeless(name) else max(latest, last)
+                if not level.is_timeless(name):  # A model has yet to come to a put that is `ahead`.
+                    latest = max(latest, last - old.every if old.ahead else last)
     unput = {name: max(time, latest + 1) for name, time in unput.items()}
     reads, end = dict(level.reads), max(unput.values(), default=0)
     for key, coupling in couplings(view.spec.components).items():
