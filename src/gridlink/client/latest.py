@@ -72,7 +72,7 @@ class _Search:
             self._view = admin.browse(self._folder, self._patience)
             if wanted is None and self._have_joined() and (ranks := self._set_aside(-1)):
                 unput, _ = min(ranks)
-                wanted = unput - every if unput > self._output.begin else None
+                wanted = unput - every if unput > self._output.first else None
             if wanted is not None and (ranks := self._set_aside(wanted)):
                 if any(wanted < unput and not is_kept for unput, is_kept in ranks):
                     newest = ordinal(every, max(ranks)[0]) - 1

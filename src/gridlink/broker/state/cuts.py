@@ -32,7 +32,7 @@ def keep(
     apart: int,
 ) -> None:
     """If the stream's last put was the last before one or more multiples of the cuts' period."""
-    earliest = next_due(period, stream.reached - stream.period)
+    earliest = next_due(period, max(stream.reached - stream.period, stream.ahead_after or 0))
     for key, feed in stream.feeds.items() if earliest <= stream.reached else ():
         coupling = couplings[key]
         copy = _before(feed, coupling, earliest)

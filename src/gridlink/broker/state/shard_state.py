@@ -128,7 +128,7 @@ class ShardState(Struct):
         member = self.member(entry.component, entry.rank)
         if member is None:
             streams = {
-                name: OutputState(o.every, o.begin, ahead_after=o.begin if o.ahead else None)
+                name: OutputState(o.every, o.first, ahead_after=o.begin if o.ahead else None)
                 for name, o in spec.outputs.items()
             }
             member = RankState(registration, streams, {}, spec.checkpoint_every != 0)
