@@ -49,6 +49,10 @@ def test_a_holder_whose_disk_rots_while_it_copies_counts_as_no_sound_copy():
     variety.simulate(517376, harsh=True)
 
 
+def test_a_get_past_the_end_may_wait_while_its_producer_waits_to_close():
+    variety.simulate(9101939, harsh=True, dense=True)
+
+
 def test_a_seed_sends_the_same_messages_at_the_same_times_in_any_process():
     def histories(hash_seed):
         return subprocess.run(

@@ -217,7 +217,7 @@ class Tempter(Nemesis):
         world, now = self._world, self._world.clock.now
         for rank in (rank for rank in world.ranks.values() if rank.alive):
             name, arguments, began = rank.attempt or ("", (), now)
-            past_the_end = name == "get" and arguments[1] >= world.scenario.steps
+            past_the_end = name in ("get", "_get_into") and arguments[1] >= world.scenario.steps
             if now - began > _VERDICT and not past_the_end:
                 raise Breach("unanswered", f"{rank} is in {name}{arguments[:2]} since {began:.1f}")
             at, key = rank.blamed or (0, None)
