@@ -187,6 +187,7 @@ CASES = [
     flaw("down", "jump_by_one", OLD_DISK),
     flaw("down", "jump_before_seal", OLD_DISK),
     flaw("down", "close_at_latest", REFUSED),
+    flaw("down", "close_again", REFUSED),
     # Rule 16, and its limit
     flaw("mark", "no_mark", LOST),
     flaw("mark", "mark_if_unreadable", LOST),

@@ -2,7 +2,7 @@
 -- may start from. Between jobs, each disk may be lost, or replaced by an earlier copy of itself.
 -- A put is a count here, since put.m checks its bytes.
 
-type Flaw: enum { none, no_jump, jump_by_one, jump_before_seal, close_at_latest };
+type Flaw: enum { none, no_jump, jump_by_one, jump_before_seal, close_at_latest, close_again };
 
 const
   FLAW: none; JOBS: 2; PUTS: 2; ENTRIES: 2;
@@ -14,7 +14,7 @@ type
   Holder: FAR..NEAR;
   LogIndex: record epoch: 0..JOBS; number: 0..(JOBS + 1) * JUMP; end;   -- Epoch 0 is an empty disk.
   State: record index: LogIndex; puts: 0..PUTS; end;
-  Broker: record phase: enum {SERVING, JUMPED, HALTED, STORED, DEAD}; state, disk, old_disk: State; end;
+  Broker: record phase: enum {SERVING, JUMPED, HALTED, STORED, LEFT, DEAD}; state, disk, old_disk: State; end;
 
 var
   broker: array [Holder] of Broker;
@@ -98,12 +98,21 @@ rule "the coordinator records how far the shard got"
   end;
 end;
 
+ruleset h: Holder do
+  rule "one holder leaves, and a new coordinator hears only the other"
+    stopped & broker[h].phase = STORED & broker[1 - h].phase = STORED
+  ==> begin
+    broker[1 - h].phase := LEFT;
+    if reaches(closed_at, broker[h].disk.index) | FLAW = close_again then closed_at := broker[h].disk.index; end;
+  end;
+end;
+
 -- The next job starts from any disk that reaches the record, and waits for no other.
 ruleset h: Holder; is_old: boolean do
   rule "a job finds a disk" stopped & !over ==> var found: State; begin
     found := is_old ? broker[h].old_disk : broker[h].disk;
     if !reaches(found.index, closed_at) then
-      assert is_old | broker[h].phase != STORED "a disk that down wrote is refused";
+      assert is_old | broker[h].phase = DEAD "a disk that down wrote is refused";
       return;
     end;
     assert found.puts >= acknowledged "an old disk passes for the newest";

@@ -237,7 +237,8 @@ class Stopping:
         if placement.complete_in == placement.generation:
             # Later epochs took no writes, so a holder that missed them may lack nothing.
             epoch = min(epoch, placement.complete_epoch)
-        end = epoch, number
+        # An earlier coordinator may have counted a holder that has since left.
+        end = min((epoch, number), placement.closed_at)
         self._publish(f"placement/{shard}", replace(placement, floor=end, closed_at=end))
         return [h for h in placement.whole if h in indices or self._has(h, shard, end)]
 
