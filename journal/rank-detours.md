@@ -10,3 +10,7 @@ Only brokers' suspicions moved a shard, so such a rank failed after `timeouts.lo
 
 The stall is two of the kernel's timeouts: the open connection's, and the next one's. A tunnel at the first failure would halve it,
 but would follow every ordinary reset too.
+
+**A bug that `make promises` found** (chaos seed 495396). A rank tried its own broker and three others, chosen by its pid.
+In a machine's own folder there are four to choose from: the seeds, and its own broker again. Two seeds were its holders, so
+one rank in four never tried the third, and raised `PeerLost` for as long as the fault lasted. Every seed is now tried.

@@ -1,10 +1,13 @@
 """A rank cannot reach one of its holders, though the brokers reach each other."""
 
+from dataclasses import replace
+
 import pytest
 
 from tests.simulator import faults, sickness
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, one_way, play
+from tests.simulator.test_drains import ON_SEEDS
 
 
 def tunnels(world):
@@ -35,6 +38,20 @@ def test_a_rank_that_can_reach_no_other_machine_goes_through_near():
         after(world, OCEAN, "put", 12)
 
     play(one_way(), story)
+
+
+@pytest.mark.parametrize("pid", range(100, 104))
+def test_it_finds_the_one_seed_that_is_no_holder_whatever_its_pid(pid):
+    """Its folder lists only its own broker, from which far takes no new connection."""
+
+    def story(world):
+        after(world, OCEAN, "put", 5).pid = pid
+        world.folder.brokers = lambda: ["b0"]
+        world.brokers["b0"].node._context.tunnels.pipe = lambda peer, _: peer.close()
+        sickness.block_rank(world, OCEAN, world.machine(world.placements()["b0"].far.name), 40)
+        after(world, OCEAN, "put", 12)
+
+    play(replace(one_way(brokers=3), homes=ON_SEEDS), story)
 
 
 def test_a_rank_that_starts_again_joins_by_a_tunnel():

@@ -10,7 +10,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.records import Holder
 
 _ADDRESSES = 4
-"""Those of the rank's own broker and the seeds."""
+"""The rank's own broker, and three that differ by rank, which spreads the tunnels."""
 _MOST_PINGS = 8
 """That go unanswered in a tunnel. Its broker may be frozen, and no failover would mend that."""
 
@@ -28,7 +28,8 @@ class Detour:
         """The other holder comes second: on the rank's own machine, it may share the trouble."""
         if holder != self._unreached:
             return self._poller.dial(holder.address, handler)
-        known = dict.fromkeys(map(self._locator.address, range(_ADDRESSES)))
+        locator = self._locator
+        known = dict.fromkeys([*map(locator.address, range(_ADDRESSES)), *locator.seeds()])
         thirds = [each for each in known if each and each not in (holder.address, other.address)]
         ways = [*thirds[:1], other.address, *thirds[1:]]
         self._tunnel = self._poller.dial(ways[self._failures % len(ways)], handler)

@@ -168,6 +168,11 @@ class RunLocator:
         card = self.folder.card(others[turn - len(seeds)])
         return card.address if card else None
 
+    def seeds(self) -> list[str]:
+        with suppress(OSError):
+            return self.folder.seeds(self.manifest)
+        return []
+
     def stopped(self) -> bool:
         with suppress(OSError):
             return self.folder.stopped_file.exists()
