@@ -46,7 +46,9 @@ def test_it_finds_the_one_seed_that_is_no_holder_whatever_its_pid(pid):
 
     def story(world):
         after(world, OCEAN, "put", 5).pid = pid
-        world.folder.brokers = lambda: ["b0"]
+        folder, manifest = world.folder, world.folder.manifest()
+        manifest.seeds[:], manifest.local[:] = folder.seeds(manifest), []
+        folder.brokers = lambda: ["b0"]
         world.brokers["b0"].node._context.tunnels.pipe = lambda peer, _: peer.close()
         sickness.block_rank(world, OCEAN, world.machine(world.placements()["b0"].far.name), 40)
         after(world, OCEAN, "put", 12)
