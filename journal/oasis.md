@@ -131,6 +131,31 @@ the first job's files agreed, and `test_restarts.py` shows that ours is the true
 All 52 namcouples in the repositories of OASIS, NEMO and WAVEWATCH III are read. NEMO (3 ranks, 24 steps) and WAVEWATCH III
 (2 ranks, 20 steps) were built by their own scripts against both libraries; docs/oasis.md has how far they agree.
 
+## A second reading, with real grids
+
+The 20 cases still passed. NEMO's restart files agreed to 3e-11, and WAVEWATCH III's fields to 2.4e-6. Then 87 small jobs, each with
+one habit of a real model, ran under both libraries. So did 21 maps among the grids of OASIS's regridding example: ORCA1, LMDZ's
+144 × 143, a reduced Gaussian grid and an icosahedral one.
+
+| Found | OASIS | We did | Now |
+| --- | --- | --- | --- |
+| A halo, fold or pole repeats a centre | Counts it once among the neighbours | Counted each copy: up to 1e-2 off, and 0 from `DISTWGTNF 1` beside a masked copy | Once, by its first unmasked cell |
+| `CONSERV` with no map | Does nothing | Corrected: 8% off | As OASIS, and `check` says so |
+| Both models begin after time 0 | Runs | Refused | Runs |
+| Only one does | Pairs puts and gets in order, each a period off | Refused | Refused |
+| A put or get at a negative coupling time | Exchanges it | Dropped it silently | Refused |
+| `lag=` in small letters; two `CONSTANT`s | Ignores it; takes the last | Applied it; added them | Refused |
+
+The core's steps begin at 0. To fill the times that are left out would deadlock two models that each fill more than `max_behind`.
+So each end counts from its own first exchange. A sender that began late leaves a note, and the first get compares it with its own beginning.
+
+On those grids, the same cells get a value under both. Interpolation differs in 0 to 3% of them, or 19% for `BICUBIC` from the reduced grid.
+Most of those that we looked into are ties between neighbours, which OASIS leaves to rounding. At ORCA's seam it also drops both copies of some
+cells, and near 0° its `BILINEAR` misses quadrangles. Conservative maps agree to 1e-4 in over 98% of the cells, and differ most at the poles.
+In LMDZ's polar row, OASIS's `DESTAREA` gave -28,423 for a field of 1.75. We copy none of that.
+
+That example also uses `constants`, a module inside SCRIP, which this library lacks.
+
 ## Speed: the aim is missed at 12 ranks
 
 Five rounds in turns, at a load of 7, with two brokers; median and range in ms.

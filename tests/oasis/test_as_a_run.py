@@ -163,6 +163,15 @@ def test_a_model_couples_to_a_native_component(new_job):
     assert_allclose(ocean.got("PR"), 3 * np.outer(means, GRID.sea) + 2, rtol=1e-12)
 
 
+def test_beside_a_native_component_no_coupling_time_may_be_left_out(new_job):
+    job = new_job(20, entry("SST TOS"), entry("RAIN PR"))
+    ocean = job.model("ocean", 12, "SST", "PR", grid=GRID)
+    ocean.put("SST", 10, VALUES[0])
+    (job.folder / "air.py").write_text(AIR)
+    process = run_file(job, ocean, rest=NATIVE)
+    assert process.wait() == 1 and "stepped over the coupling time 0" in process.output
+
+
 @pytest.mark.parametrize(
     ("stages", "grid", "rest", "words"),
     [

@@ -209,6 +209,28 @@ def test_a_model_may_have_hundreds_of_entries(new_job):
     assert [two.got(name).item() for name in names] == list(range(140))
 
 
+def test_both_models_may_leave_out_the_first_coupling_times(new_job, tmp_path):
+    write_file(tmp_path / "restart.nc", C=[[7.0, 8.0]])
+    job = new_job(230, entry("A B", LOCTRANS="ACCUMUL"), entry("C D", lag=10))
+    one, two = job.model("one", 2, "A", "D", ranks=2), job.model("two", 2, "C", "B")
+    for time in range(195, 230, 5):
+        one.put("A", time, [time, 1])
+        one.get("D", time)
+        two.put("C", time, [time, 2])
+        two.get("B", time)
+    job.run()
+    assert two.codes("get", "B") == one.codes("get", "D") == [0, 3, 0, 3, 0, 3, 0]
+    assert two.got("B")[1::2].tolist() == [[395, 2], [415, 2], [435, 2]]
+    assert one.got("D")[1::2].tolist() == [[7, 8], [200, 2], [210, 2]]
+
+
+def test_a_get_that_begins_later_than_its_puts_ends_the_job(new_job):
+    job = new_job(30, entry("A B"))
+    job.model("one", 1, "A").put("A", 0, [1])
+    job.model("two", 1, "", "B").get("B", 10)
+    assert "the first get was at 10, but the puts of A are for gets from 0" in job.fail()
+
+
 @pytest.mark.parametrize(
     ("line", "target", "times", "words"),
     [
@@ -221,8 +243,10 @@ def test_a_model_may_have_hundreds_of_entries(new_job):
         (entry("A:X B:Y"), "B", [], "one defines part of this group, but not X"),
         (entry("A B", MAPPING="absent.nc"), "B", [], "absent.nc, does not exist"),
         (entry("A B"), "B", [0, 0], "has been exchanged for this time already"),
+        (entry("A B"), "B", [-10], "an exchange before time 0 is not supported"),
+        (entry("A B"), "B", [10, 20], "get was at 0, but the puts of A are for gets from 10"),
     ],
-    ids=range(9),
+    ids=range(11),
 )
 def test_a_mistake_ends_the_job_and_is_named(new_job, line, target, times, words):
     job = new_job(30, line)

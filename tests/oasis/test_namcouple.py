@@ -62,6 +62,8 @@ def test_check_says_how_it_was_understood_in_the_order_of_the_stages(tmp_path):
         (entry("A B", BLASNEW="1 2\nCONSTANT 0\nC 1 0"), 'another field, "C", is not supported'),
         (entry("A A", status="OUTPUT", MAPPING="m.nc"), '"MAPPING" is not supported'),
         (entry("A B", lag=11), "LAG=11 is longer than the period"),
+        (entry("A B", lag=5).replace("LAG", "lag"), "OASIS ignores a LAG that is not in capitals"),
+        (entry("A B", BLASOLD="1 2\nCONSTANT 1\nCONSTANT 5"), "may add only one CONSTANT"),
         (entry("A:B C"), "equally many fields"),
         (entry("A B") + "\n" + entry("C B"), "B is a target in line 7 already"),
         ("$NEWS\n1", 'NEWS" is not supported'),

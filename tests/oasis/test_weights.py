@@ -200,3 +200,31 @@ def test_a_correction_counts_cells_on_no_rank_in_the_grid_that_the_map_is_brough
     for name, theirs, ours in (("SRC", a * sent, b), ("DST", a, b * read)):
         added = np.average(values, weights=theirs) - np.average(mapped, weights=ours)
         assert_allclose(two.got(name)[0, read], (mapped + added * TARGET.sea)[read], rtol=1e-12)
+
+
+def test_a_centre_that_a_halo_repeats_is_one_neighbour(new_job):
+    """The last two cells repeat the first two. One of each pair may be masked, or neither."""
+    ring, points = (
+        Boxes("sea", (0, 480, 8), (-5, 5, 1), [0]),
+        Boxes("air", (10, 130, 2), (-5, 5, 1)),
+    )
+    job = new_job(
+        10,
+        entry("A B", grids="sea air", SCRIPR="DISTWGTNF LR SCALAR LATLON 1 1"),
+        entry("A C", grids="sea air", SCRIPR="DISTWGT LR SCALAR LATLON 1 2"),
+    )
+    job.model("one", 8, "A", grid=ring).put("A", 0, [1e20, 12, 24, 0, 0, 0, 6, 12])
+    two = job.model("two", 2, "", "B C", grid=points)
+    two.get("B", 0)
+    two.get("C", 0)
+    job.run()
+    assert_allclose([two.got("B")[0], two.got("C")[0]], [[6, 12], [7, 14]], rtol=1e-13)
+
+
+def test_conserv_does_nothing_without_a_map(new_job):
+    job = new_job(10, entry("A B", grids="sea air", CONSERV="GLOBAL"))
+    job.model("one", 2, "A", grid=Boxes("sea", (0, 20, 2), (0, 9, 1))).put("A", 0, [1, 2])
+    two = job.model("two", 2, "", "B", grid=Boxes("air", (0, 20, 2), (0, 8, 1)))
+    two.get("B", 0)
+    job.run()
+    assert_array_equal(two.got("B"), [[1, 2]])

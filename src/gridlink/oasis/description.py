@@ -70,7 +70,8 @@ def _stages(entry: Entry, namcouple: Namcouple, home: Path) -> Iterator[str]:
     elif entry.travels:
         yield "Copied cell by cell"
     if entry.conserv:
-        yield f"CONSERV {entry.conserv}: {_CONSERVS[entry.conserv]}"
+        effect = _CONSERVS[entry.conserv] if entry.conserves else "does nothing without a map"
+        yield f"CONSERV {entry.conserv}: {effect}"
     if entry.target.linear:
         yield f"BLASNEW: {_linear(entry.target.linear)}"
     if entry.target.checked:

@@ -91,6 +91,11 @@ class Entry(Struct, frozen=True, kw_only=True):
         return self.status in ("EXPOUT", "OUTPUT")
 
     @property
+    def conserves(self) -> bool:
+        """In OASIS, CONSERV is a part of applying the map."""
+        return bool(self.conserv and self.map_file)
+
+    @property
     def map_file(self) -> str:
         if self.mapping or not self.scrip:
             return self.mapping

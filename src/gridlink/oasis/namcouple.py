@@ -200,6 +200,10 @@ def _with_grids(entry: Entry, section: _Section) -> Entry:
         line.choice(n, "a setting", ("LAG", "SEQ")): line.integer(n + 1, line.words[n])
         for n in range(at + 2, len(line.words), 2)
     }
+    if keys.get("LAG") and "LAG" not in line.words[at + 2 :]:
+        line.fail(
+            "OASIS ignores a LAG that is not in capitals. Write it in capitals, or remove it."
+        )
     if abs(lag := keys.get("LAG", 0)) > entry.period:
         line.fail(f"LAG={lag} is longer than the period, {entry.period}.")
     if section.lines and re.match(r"(?i)[PR] \d+ ", " ".join(section.lines[0].words)):
@@ -236,15 +240,17 @@ def _linear(stage: str, section: _Section) -> Linear:
     line = section.last
     factor, constant = line.real(0, f"{stage}'s factor"), 0.0
     line.ends_at(2)
-    for _ in range(line.integer(1, f"{stage}'s number of terms", 0)):
+    for number in range(line.integer(1, f"{stage}'s number of terms", 0)):
         term = section.take(f"a term of {stage}")
         if term.words[0].upper() != "CONSTANT":
             term.fail(
                 f"{stage} with another field, {shown(term.words[0])}, is not supported. It may "
                 "only add a CONSTANT."
             )
+        if number:
+            term.fail(f"{stage} may add only one CONSTANT. OASIS ignores all but the last.")
         term.ends_at(2)
-        constant += term.real(1, "the constant")
+        constant = term.real(1, "the constant")
     return Linear(factor, constant)
 
 

@@ -32,6 +32,13 @@ class Store:
     def __getitem__(self, name: str) -> NDArray[Any]:
         return np.asarray(np.load(self.path / name, mmap_mode="r"))
 
+    def note_origin(self, entry: Entry, origin: int) -> None:
+        """For a sender whose clock's origin is not 0, before its first put."""
+        (self.path / f"origin-{entry.number}" / str(origin)).mkdir(parents=True, exist_ok=True)
+
+    def origins(self, entry: Entry) -> set[int]:
+        return {int(note.name) for note in (self.path / f"origin-{entry.number}").glob("*")} or {0}
+
     def remove(self) -> None:
         shutil.rmtree(self.path, ignore_errors=True)  # NFS keeps a file that a rank has mapped.
 
@@ -81,6 +88,8 @@ class Port(Struct, kw_only=True):
     """Of a field in a file."""
     stream: str = ""
     """Its output or input. One that only writes or reads a file has none."""
+    begins_at_zero: bool = False
+    """Whether its times must be the run's, since native components go by those."""
     map_file: str = ""
     """If the target reads through one, as a native one does not."""
     sets: int = 1

@@ -1,32 +1,46 @@
-"""When one field's puts or gets are due, and the mistakes that a model can make with time."""
+"""When the puts or gets of an entry are due, and the mistakes that a model can make with time."""
 
 from gridlink.errors import UsageError
+from gridlink.oasis.roles import Port
 
 
 class Clock:
-    def __init__(self, period: int, lag: int, runtime: int) -> None:
-        self._period, self._runtime = period, runtime
-        self.next_due = (period if lag > 0 else 0) - lag  # With a lag, a file answers time 0.
-        self.latest: int | None = None
+    """As in OASIS, a model may leave out an entry's first coupling times, but no later one."""
+
+    def __init__(self, port: Port, lag: int, runtime: int) -> None:
+        self._period, self._runtime = port.entry.period, runtime
+        first = (self._period if lag > 0 else 0) - lag  # With a lag, a file answers the first get.
+        self.next_due = dict.fromkeys(port.levels, first)
+        self.latest: dict[str, int] = {}
+        self.origin = 0
+        """The model time of the entry's first get, which is time 0 in the run."""
+        self._may_begin_late = not port.begins_at_zero
 
     @property
     def is_running(self) -> bool:
-        return self.next_due < self._runtime
+        return max(self.next_due.values()) < self._runtime
 
-    def strikes(self, time: int) -> bool:
+    def strikes(self, field: str, time: int) -> bool:
         """Note a call, and say whether it is due."""
+        latest, due = self.latest.get(field), self.next_due[field]
         if time >= self._runtime:
             raise UsageError(f"the time must be less than $RUNTIME, which is {self._runtime}.")
-        if self.latest is not None and time < self.latest:
-            raise UsageError(f"time cannot go back, and the last call was for {self.latest}.")
-        if time == self.latest == self.next_due - self._period:
+        if time < 0 and (time - due) % self._period == 0:
+            raise UsageError("an exchange before time 0 is not supported.")
+        if latest is not None and time < latest:
+            raise UsageError(f"time cannot go back, and the last call was for {latest}.")
+        if time == latest == due - self._period:
             raise UsageError("the field has been exchanged for this time already.")
-        if time > self.next_due:
+        if time > due and self._may_begin_late:
+            left_out = time - due + (due - time) % self._period
+            self.origin, due = self.origin + left_out, due + left_out
+            self.next_due = dict.fromkeys(self.next_due, due)
+        if time > due:
             raise UsageError(
-                f"the model has stepped over the coupling time {self.next_due}. The period, "
+                f"the model has stepped over the coupling time {due}. The period, "
                 f"{self._period}, and any LAG must fit its steps."
             )
-        self.latest = time
-        if is_due := time == self.next_due:
-            self.next_due += self._period
-        return is_due
+        self.latest[field] = time
+        if time == due:
+            self.next_due[field], self._may_begin_late = due + self._period, False
+        return time == due

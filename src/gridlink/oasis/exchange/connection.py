@@ -61,6 +61,10 @@ class Connection:
             fields[name] = values.reshape(-1, values.shape[-1])
         return fields
 
+    def has_sources(self, input: str) -> bool:
+        """Whether this rank's gets wait for any put."""
+        return bool(self._link.has_sources(input))
+
     def close(self, is_early: bool) -> None:
         """A model that ends before its last get must not hold its partners."""
         if self._has_joined:

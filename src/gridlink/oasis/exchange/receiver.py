@@ -21,7 +21,9 @@ class Receiver:
         self._team, self._connection = team, connection
         self._files = FieldFiles(port, team, site)
         self._conservation = Conservation(port, team, site.store) if port.sums_stream else None
-        self._clocks = {f: Clock(entry.period, 0, site.namcouple.runtime) for f in port.levels}
+        self._clock, self._store = Clock(port, 0, site.namcouple.runtime), site.store
+        self._first_put = entry.period if entry.lag > 0 else 0
+        """The run's first step that does not come from the restart file."""
         self._file_number = entry.number
         if entry.source.fields == entry.target.fields:  # The sender may be this component too.
             self._file_number += len(site.namcouple.entries)
@@ -30,7 +32,7 @@ class Receiver:
         """The fields of the group that arrived at that time."""
 
     def get(self, field: str, time: int, into: NDArray[Any]) -> Info:
-        if not self._clocks[field].strikes(time):
+        if not self._clock.strikes(field, time):
             return Info.OK
         if time < self._time:
             raise UsageError(f"another field of its group has been read at {self._time} already.")
@@ -46,7 +48,7 @@ class Receiver:
     @property
     def has_gets_left(self) -> bool:
         reads = self._team.is_member and self.entry.travels
-        return reads and all(clock.is_running for clock in self._clocks.values())
+        return reads and self._clock.is_running
 
     def _receive(self, time: int) -> Fields:
         entry = self.entry
@@ -61,10 +63,22 @@ class Receiver:
         return fields
 
     def _get(self, time: int) -> Fields:
-        frame = self._connection.get(self.port.stream, time)
+        step = time - self._clock.origin
+        frame = self._connection.get(self.port.stream, step)
+        if step == self._first_put and self._connection.has_sources(self.port.stream):
+            self._require_one_origin()
         fields = {field: frame[name][None] for field, name in self.port.names.items()}
         if self._conservation:
-            sums = self._connection.get(self.port.sums_stream, time)["sums"]
+            sums = self._connection.get(self.port.sums_stream, step)["sums"]
             self._conservation.impose(fields, sums)
             fields = {field: each[..., : len(self._team.cells)] for field, each in fields.items()}
         return fields
+
+    def _require_one_origin(self) -> None:
+        """OASIS would pair the puts and gets in order, and so deliver each at another time."""
+        for origin in self._store.origins(self.entry) - {self._clock.origin}:
+            raise UsageError(
+                f"the first get was at {self._clock.origin}, but the puts of "
+                f"{self.entry.source.fields[0]} are for gets from {origin}. One model has stepped "
+                "over a coupling time."
+            )

@@ -24,7 +24,8 @@ class Sender:
         self._conservation = Conservation(port, team, site.store) if port.sums_stream else None
         self._reduces = entry.reduction != "INSTANT"
         self._between = Info.REDUCED if self._reduces else Info.OK
-        self._clocks = {f: Clock(entry.period, entry.lag, self._runtime) for f in port.levels}
+        self._clock, self._store = Clock(port, entry.lag, self._runtime), site.store
+        self._noted_origin = 0
         self._windows = {
             field: Window(entry.reduction, (port.sets, levels, len(team.cells)))
             for field, levels in port.levels.items()
@@ -48,7 +49,7 @@ class Sender:
         return _CODES[self.entry.status] if is_due else Info.OK
 
     def put(self, field: str, time: int, values: Floats, write_restart: bool) -> Info:
-        window, is_due = self._windows[field], self._clocks[field].strikes(time)
+        window, is_due = self._windows[field], self._clock.strikes(field, time)
         if field in self._ready:
             raise self._left_behind(field)
         is_last = len(self._ready) == len(self._windows) - 1
@@ -71,7 +72,7 @@ class Sender:
     def finish(self) -> None:
         """Stage what the next job goes on from."""
         variables = self._files.lagged(self._for_next_job) if self._for_next_job else {}
-        times = [clock.latest for clock in self._clocks.values() if clock.latest is not None]
+        times = self._clock.latest.values()
         if self._reduces and any(time + self.entry.period >= self._runtime for time in times):
             variables |= self._open_windows()
         self._files.stage_restart(variables)
@@ -87,7 +88,10 @@ class Sender:
         entry = self.entry
         fields = scaled(fields, entry.source.linear)
         if entry.travels and self._team.is_member:
-            self._put(time + entry.lag, fields)
+            if (origin := self._clock.origin) != self._noted_origin:
+                self._store.note_origin(entry, origin)
+                self._noted_origin = origin
+            self._put(time + entry.lag - origin, fields)
         if entry.source.checked:
             self._files.write_figures("CHECKIN", time, fields)
         if entry.is_written:
@@ -119,8 +123,8 @@ class Sender:
         return self._files.window(totals, {f: window.count for f, window in self._windows.items()})
 
     def _left_behind(self, field: str) -> UsageError:
-        late = next(other for other in self._clocks if other not in self._ready)
+        late = next(other for other in self.port.levels if other not in self._ready)
         return UsageError(
-            f"{late} was not put at {self._clocks[late].next_due}, and {field} cannot leave "
+            f"{late} was not put at {self._clock.next_due[late]}, and {field} cannot leave "
             "without it: they are one group in the namcouple."
         )

@@ -9,13 +9,15 @@ from msgspec.structs import replace
 
 from gridlink.errors import ConfigError
 from gridlink.grids import boxes, edges, polygons
-from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.oasis import netcdf
 from gridlink.oasis.definitions import Model
 
 _FILES = {"msk": "masks.nc", "frc": "masks.nc", "srf": "areas.nc"}
+_SAME_PLACE = 1e-12
+"""In radians."""
 
 
 def _file_of(variable: str) -> str:
@@ -67,6 +69,18 @@ class FileGrid:
         if self.has("frc") and not self.has("msk"):
             return self._read("frc").ravel() > 0
         return np.asarray(self._read("msk").ravel() == 0)
+
+    @cached_property
+    def distinct(self) -> Ints:
+        """One cell for each centre, which a halo, fold or pole repeats: the first unmasked one."""
+        from scipy.spatial import KDTree
+
+        order = np.argsort(~self.unmasked, kind="stable")
+        # Rounding spares the search a pole's pairs, but may part two cells that are as good as one.
+        rounded = np.round(self.points[order] / _SAME_PLACE).astype(np.int64)
+        order = order[np.sort(np.unique(rounded, axis=0, return_index=True)[1])]
+        pairs = KDTree(self.points[order]).query_pairs(_SAME_PLACE, output_type="ndarray")
+        return np.sort(np.delete(order, pairs[:, 1]))
 
     @cached_property
     def areas(self) -> Floats:

@@ -44,7 +44,9 @@ def _by_neighbours(
     source: FileGrid, target: FileGrid, cells: Ints, count: int, variance: float = 0.0
 ) -> Links:
     """Masked sources count among the nearest, and are then dropped."""
-    near, distances = neighbours.search(target.points[cells], source.points, count)
+    among = source.distinct
+    places, distances = neighbours.search(target.points[cells], source.points[among], count)
+    near = among[places]
     used = source.unmasked[near]
     shares = neighbours.weigh(distances, used, source.points[near], variance)
     return _links(cells, near, shares).where(used.ravel())

@@ -151,10 +151,11 @@ class Wiring:
             levels = {field: model.variables[field].levels for field in end.fields}
             shape = self._shape_in_files(model, key)
             port = Port(entry=entry, partition=key, levels=levels, names=names, shape=shape)
+            port.begins_at_zero = self._has_natives and entry.travels
             grid = self._file_grid(end.grid, size)
-            if entry.conserv or (end.checked and grid.has("msk")):
+            if entry.conserves or (end.checked and grid.has("msk")):
                 port.unmasked = self._store.keep(grid.unmasked)
-            if entry.conserv:
+            if entry.conserves:
                 self._give_areas(port, grid, model.partitions[key].owners >= 0, way == IN)
             yield party, port
 
@@ -228,7 +229,7 @@ class Wiring:
             "max_behind": _SLACK + math.ceil(self._lead / entry.period),
         }
         taken.stream = taker.add(taker.inputs, entry.target.fields[0], read)
-        if entry.conserv:
+        if entry.conserves:
             _deliver_sums(sender, sent, taker, taken)
 
     def _links_of(self, entry: Entry, sizes: tuple[int, int]) -> Links:
