@@ -56,10 +56,9 @@ def test_a_ring_that_misses_a_turn_keeps_its_cells_and_counts_a_total_once(their
 
 @pytest.mark.parametrize("types", [("f4", "f8"), ("f8", "f4")], ids="-".join)
 @pytest.mark.parametrize("way", [1, -1])
-@pytest.mark.parametrize("kind", ["lattice", "boxes"])
-def test_the_fine_cells_of_a_lattice_share_their_sources_rounding(types, way, kind):
+def test_the_fine_cells_of_a_lattice_share_their_sources_rounding(types, way):
     lines = (300 + 0.02 * np.arange(136))[::way]
-    source = KINDS[kind](lines[::45].astype(types[0]), [0, 1], mask=None)
+    source = Grid.rectilinear(lines[::45].astype(types[0]), [0, 1])
     target = Grid.rectilinear(lines.astype(types[1]), [0, 1])
     rows = weights("conservative", source.cells(), target.cells())
     assert rows.sources.tolist() == (np.arange(135) // 45).tolist()

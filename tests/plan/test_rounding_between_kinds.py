@@ -1,4 +1,4 @@
-"""Between polygons and boxes too, single precision leaves no slivers and keeps totals."""
+"""Between polygons and boxes, edges in single precision are taken as given, and keep totals."""
 
 import numpy as np
 import pytest
@@ -28,14 +28,12 @@ def grids(kinds, types, strides):
 
 @pytest.mark.parametrize(("kinds", "types"), CASES, ids="-".join)
 @pytest.mark.parametrize("strides", [(1, 1), (1, 3), (3, 1)], ids=str)
-def test_the_same_cells_are_missing_as_in_double_precision(kinds, types, strides):
-    rounded, exact = grids(kinds, types, strides), grids(kinds, ("f8", "f8"), strides)
-    values = np.random.default_rng(0).random(rounded[0].size)
-    field = np.ma.masked_less(values, 0.9)
+def test_a_globe_is_covered_and_keeps_its_total(kinds, types, strides):
+    rounded = source, target = grids(kinds, types, strides)
+    values = np.random.default_rng(0).random(source.size)
     for method in "conservative", "conservative2":
         coupling = couple(reads={"f": ReadField(source="f", method=method)})
-        found, wanted = (read(coupling, *pair, field)[0] for pair in (rounded, exact))
-        np.testing.assert_allclose(found.filled(0), wanted.filled(0), 1e-3)
+        np.testing.assert_allclose(read(coupling, source, target, values)[1], 1, 1e-10)
     assert read(TOTAL, *rounded, values)[0].sum() == pytest.approx(values.sum(), 1e-13)
     np.testing.assert_allclose(read(couple(merge_begins=0), *rounded, values)[1], 1, 1e-10)
 
@@ -49,18 +47,13 @@ def triangles(lon, lat):
 @pytest.mark.parametrize("types", [("f8", "f4"), ("f4", "f8")], ids="-".join)
 @pytest.mark.parametrize("stride", [1, 3])
 @pytest.mark.parametrize("way", [1, -1])
-def test_triangles_keep_each_total_and_leave_no_specks(kind, types, stride, way):
+def test_triangles_keep_each_total(kind, types, stride, way):
     lines = np.array([[300], [40]]) + 0.1 * np.arange(19)
-
-    def pair(types):
-        boxed = KINDS[kind](*lines[:, ::stride].astype(types[0]), mask=None)
-        return (boxed, triangles(*lines.astype(types[1])))[::way]
-
-    source, target = pair(types)
+    boxed = KINDS[kind](*lines[:, ::stride].astype(types[0]), mask=None)
+    source, target = (boxed, triangles(*lines.astype(types[1])))[::way]
     rows = weights("conservative", source.cells(), target.cells())
-    exact = weights("conservative", *(grid.cells() for grid in pair(("f8", "f8"))))
-    assert rows.sources.tolist() == exact.sources.tolist()
-    is_inner = np.abs(source.cells().centres()[1] - 40.9) < 0.6
+    lon, lat = source.cells().centres()
+    is_inner = np.maximum(np.abs(lon - 300.9), np.abs(lat - 40.9)) < 0.6
     shares = delivered(rows, source, target) / source.area.ravel()
     np.testing.assert_allclose(shares[is_inner], 1, 1e-12)
 
@@ -92,7 +85,10 @@ def test_cells_that_are_padded_to_the_most_corners_have_no_slivers():
     corners = (quads(each)[..., [0, 1, 2] + [3] * 61] for each in np.meshgrid(lon, lat))
     target = Grid.polygons(*(each.astype("f4") for each in corners))
     found, _ = read(
-        couple(), Grid.rectilinear(lon, lat), target, np.ma.masked_equal([0.0, 1] * 4, 0)
+        couple(),
+        KINDS["polygons"](lon, lat, mask=None),
+        target,
+        np.ma.masked_equal([0.0, 1] * 4, 0),
     )
     assert found.mask.tolist() == [True, False] * 4
 

@@ -50,9 +50,10 @@ def test_a_copy_of_a_grid_gets_each_cells_own_value_or_none(kind, types, method,
 
 @pytest.mark.parametrize("stride", [1, 3])
 def test_a_total_is_kept(kind, types, stride):
-    coupling = couple({"f": FieldSpec(extensive=True)})
+    is_joined = stride == 1 or kind == "lattice"  # Otherwise a sliver may lie beyond the rim.
+    coupling = couple({"f": FieldSpec(extensive=True)}, strays="drop" if is_joined else "nearest")
     found, _ = read(coupling, *grids(kind, types, stride=stride))
-    assert found.sum() == pytest.approx(VALUES.sum(), 1e-13)
+    assert found.sum() == pytest.approx(VALUES.sum(), 1e-13 if is_joined else 1e-12)
 
 
 @pytest.mark.parametrize("west", [-0.4, -0.7, 0.1, 73.3, -280.3])

@@ -48,8 +48,9 @@ def may_snap(read: InputSpec) -> bool:
     """Whether edges that only rounding parts may be joined, so that they leave no slivers.
 
     A fraction then shows that rounding. So would a value under "cell", and the shares of a merge.
+    Strays depend on other shards' targets, whose corners this shard might not move alike.
     """
-    return read.normalize == "covered" and read.merge_begins is UNSET
+    return read.normalize == "covered" and read.strays == "drop" and read.merge_begins is UNSET
 
 
 def weighting(
@@ -89,9 +90,9 @@ def weighting(
     if moves_strays:
         within = read.strays_within or np.inf
         if read.spread:
-            rows = spread_out(source.counted(), target, grid, within, read.spread, rounding)
+            rows = spread_out(source.counted(), target, grid, within, read.spread)
         else:
-            rows = with_strays(rows, source.counted(), target, grid, within, rounding)
+            rows = with_strays(rows, source.counted(), target, grid, within)
         scale, target = target.area() / np.where(given.mask, given.area(), 1), given
         rows = structs.replace(rows, weights=rows.weights * scale[rows.targets()])
     if in_model_areas:

@@ -108,7 +108,7 @@ static const Window *onto(const Window *w, Given ours, const Polygon *p, Given t
         double apart = sqrt(least);
         if (apart > ROUND_OFF * RADIAN && apart <= rounding * RADIAN &&
             (is_rounded(corners[i], ours) || is_rounded(nearest, theirs)) &&
-            apart <= lesser(width_of(p) / 1000, width_of(&w->shape) / 4))
+            apart <= lesser(width_of(p), width_of(&w->shape)) / 4)
             corners[i] = nearest, moves++;
     }
     if (!moves) return w;

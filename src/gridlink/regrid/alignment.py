@@ -1,23 +1,51 @@
-"""Corners and lines that lie on a box's side, or on their own ring's seam, but for rounding.
+"""Sides and lines that lie on another grid's, or on their own ring's seam, but for rounding.
 
-Each corner is judged by itself, so all the cells that have it agree, and they still fit together.
+All the cells that have one must move it alike, so that they still fit together.
 """
-
-from collections.abc import Callable
 
 import numpy as np
 from msgspec import structs
 
 from gridlink.grids import edges, polygons
-from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids.arrays import Bools, Floats, Ints, dot, locate
 from gridlink.grids.cells import Cells
-
-Sides = Callable[[Floats, Floats], tuple[Floats, Floats]]
-"""Of some lines, the two that lie on either side of each corner's longitude or latitude."""
+from gridlink.grids.search import BoxTree
 
 
 def rounded_corners(cells: Cells) -> Bools:
     return edges.is_rounded(cells.lon) | edges.is_rounded(cells.lat)
+
+
+def on_common_corners(target: Cells, source: Cells, rounding: float) -> Cells:
+    """The target polygons, with each corner on any source's from which only rounding parts it.
+
+    So a cell has one shape against all its sources, even those that lack the corner. A copy of a
+    source has no others, and is left for the clipper to move.
+    """
+    ours, theirs = rounded_corners(target), rounded_corners(source)
+    if not (rounding and len(source) and (ours.any() or theirs.any())):
+        return target
+    place, is_copy = locate(source.index, target.index)
+    for own, other in (target.lon, source.lon), (target.lat, source.lat):
+        is_copy &= own.shape[1] == other.shape[1] and (abs(own - other[place]) <= rounding).all(1)
+    if is_copy.all():
+        return target
+    at = np.nonzero(np.broadcast_to(~is_copy[:, None], ours.shape))
+    points = polygons.vectors(target.lon[at], target.lat[at])
+    known = polygons.vectors(source.lon.ravel(), source.lat.ravel())
+    widths = np.degrees(target.area() / np.radians(target.diameters()))
+    most = np.radians(edges.leeway(widths, rounding))[at[0]]
+    around = points[:, None] + most[:, None, None] * [[-1], [1]]
+    corner, met = BoxTree(np.stack([known, known], axis=1)).meeting(around)
+    step = points[corner] - known[met]
+    apart = np.sqrt(dot(step, step))
+    order = np.lexsort((met, apart))  # Every shard must break a tie alike.
+    order = order[((apart <= most[corner]) & (ours[at][corner] | theirs.flat[met]))[order]]
+    nearest = order[np.unique(corner[order], return_index=True)[1]]
+    nearest = nearest[apart[nearest] > np.radians(edges.ROUND_OFF)]
+    lon, lat, moved = target.lon.copy(), target.lat.copy(), tuple(n[corner[nearest]] for n in at)
+    lon[moved], lat[moved] = source.lon.flat[met[nearest]], source.lat.flat[met[nearest]]
+    return structs.replace(target, lon=lon, lat=lat)
 
 
 def fitted(
@@ -28,20 +56,13 @@ def fitted(
     `is_rounded` is said of the sources. A target's side goes only by what both its cells know.
     """
     own, found = target.boxes().T, ours.T.copy()
-    for at, lines in (slice(0, 2), target.lon), (slice(2, 4), target.lat):
-        sides, ends = found[at], theirs.T[at]
-        if not target.rectilinear:
-            marks = edges.is_rounded(own[at])
-            if lines is target.lon:
-                marks |= edges.is_rounded(own[2:]).any(axis=0)
-            if (may := is_rounded | marks.take(places, axis=1)).any():
-                most = may * edges.leeway(np.diff(own[at], axis=0)[0], rounding)[places]
-                low, high = ends.copy()
-                sides[:] = edges.onto(sides, low, high, most)
-        elif rounding and (may := is_rounded | bool(edges.rounding_of((lines,), rounding))).any():
-            turn = edges.whole_turns(sides[0] - own[at][0][places])
-            given = sides - turn
-            sides += may * (stretched(given, ends.copy() - turn, lines, rounding) - given)
+    marks = edges.is_rounded(own)
+    marks[:2] |= marks[2:].any(axis=0)
+    for at in slice(0, 2), slice(2, 4):
+        if (may := is_rounded | marks[at].take(places, axis=1)).any():
+            most = may * edges.leeway(np.diff(own[at], axis=0)[0], rounding)[places]
+            low, high = theirs.T[at].copy()
+            found[at] = edges.onto(found[at], low, high, most, parts=4)
     return found.T
 
 
@@ -63,65 +84,23 @@ def stretched(sides: Floats, ends: Floats, lines: Floats, rounding: float) -> Fl
     return np.asarray(sides + (down * of_low + up * of_high))
 
 
-def aligned(
-    cells: Cells, lines: tuple[Floats, Floats], sides: Sides, rounding: float, are_targets: bool
-) -> tuple[Floats, Floats]:
-    """The corners and the measures with which to clip the cells, so that they leave no slivers.
-
-    A target's corners move onto the lines. A source keeps its shape and only takes the moved
-    corners' bounds: no line outside those cuts it, so it is shared out whole.
-    """
-    own, table = (cells.lon, cells.lat), cells.measures.table
-    lon, lat = (_onto_lines(cells, n, lines[n], sides, rounding, are_targets) for n in (0, 1))
-    if lon is not cells.lon or lat is not cells.lat:
-        moved, table = ((lon != cells.lon) | (lat != cells.lat)).any(axis=1), table.copy()
-        measures = polygons.measure(lon[moved], lat[moved])
-        polygons.Measures(table).box[moved] = measures.box
-        if are_targets:
-            own, table[moved] = (lon, lat), measures.table
-    return polygons.vectors(*own), table
+def rounding_if_nested(ours: Floats, theirs: Floats, rounding: float) -> float:
+    """How far lines may move along an axis: only if one lattice's cells subdivide the other's."""
+    rounding = edges.rounding_of((ours, theirs), rounding)
+    if rounding and (_lie_on(ours, theirs, rounding) or _lie_on(theirs, ours, rounding)):
+        return rounding
+    return 0
 
 
-def _onto_lines(
-    cells: Cells, axis: int, lines: Floats, sides: Sides, rounding: float, are_targets: bool
-) -> Floats:
-    """A corner moves only if it is a line's 32-bit copy, or the line is its copy.
-
-    An ocean's corners may scatter round whole degrees. Those stay, and its fractions stay exact.
-    """
-    own = (cells.lon, cells.lat)[axis]
-    if edges.is_short(lines).all() or not any(edges.is_rounded(x).any() for x in (lines, own)):
-        return own
-    low, high = sides(lines, own)
-    turn = edges.whole_turns(own - (low + high) / 2)
-    width = np.diff(cells.boxes()[:, 2 * axis : 2 * axis + 2])
-    parts = 1000 if are_targets or lines.ndim == 1 else 4  # Unlike target boxes must agree.
-    line = edges.onto(own, low + turn, high + turn, edges.leeway(width, rounding), parts)
-    near = np.nonzero(line != own)
-    ours, theirs = own[near], line[near]
-    is_original = _is_copy(theirs, ours)
-    if are_targets:
-        is_original[is_original] = _is_fraction(ours[is_original])
-    line[near] = np.where(is_original | _is_copy(ours, theirs), theirs, ours)
-    return line
-
-
-def _is_fraction(degrees: Floats) -> Bools:
-    """Whether each is a simple one, by Euclid's algorithm, as the lines of an even grid are.
-
-    A fine mesh has many other corners that round to a line, by chance.
-    """
-    part, rest = np.ones_like(degrees), np.abs(degrees - np.rint(degrees))
-    while (on := rest > 1 / 4096).any():
-        part[on], rest[on] = rest[on], np.abs(part[on] - rest[on] * np.rint(part[on] / rest[on]))
-    return np.asarray(part * rest <= edges.ROUND_OFF)
-
-
-def _is_copy(rounded: Floats, exact: Floats) -> Bools:
-    """At any turn, since two cells may give their common corner at different ones."""
-    turns = np.array([[-360], [0], [360]]) - edges.whole_turns(exact)
-    is_same = (exact + turns).astype("f4") == rounded + turns
-    return np.asarray(is_same.any(axis=0) & edges.is_rounded(rounded))
+def _lie_on(coarse: Floats, fine: Floats, rounding: float) -> bool:
+    """Whether each coarse line that comes among the fine ones, at any turn, is one of them."""
+    fine = np.sort(fine)
+    lines = coarse - edges.whole_turns(coarse - fine[[0, -1]].mean())
+    nearest = np.searchsorted(edges.middles(fine), lines)
+    most = np.minimum(
+        edges.leeway_of_edges(coarse, rounding), edges.leeway_of_edges(fine, rounding)[nearest]
+    )
+    return bool((np.abs(lines.clip(fine[0], fine[-1]) - fine[nearest]) <= most).all())
 
 
 def closed(cells: Cells, around: Cells) -> Cells:

@@ -13,7 +13,7 @@ from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
 from gridlink.grids.search import BoxTree, enclose
 from gridlink.regrid import _clip
-from gridlink.regrid.alignment import aligned, fitted, rounded_corners
+from gridlink.regrid.alignment import fitted, on_common_corners, rounded_corners
 from gridlink.regrid.rows import Rows, collect, combine
 
 OVERLAP = [("first", "i8"), ("second", "i8"), ("area", "f8"), ("moment", "f8", 3)]
@@ -30,13 +30,13 @@ def conservative(source: Cells, target: Cells, moments: bool, rounding: float = 
     if source.boxed and target.boxed:
         count, work = len(target), _between_boxes(source, target, moments, rounding)
     elif source.parallels:
-        count, work = len(target), _against_boxes(target, source, False, moments, rounding)
+        count, work = len(target), _against_boxes(target, source, False, moments)
     elif target.parallels:
-        count, work = len(source), _against_boxes(source, target, True, moments, rounding)
+        count, work = len(source), _against_boxes(source, target, True, moments)
     elif source.rectilinear:
-        count, work = len(target), _against_lattice(target, source, False, moments, rounding)
+        count, work = len(target), _against_lattice(target, source, False, moments)
     elif target.rectilinear:
-        count, work = len(source), _against_lattice(source, target, True, moments, rounding)
+        count, work = len(source), _against_lattice(source, target, True, moments)
     else:
         count = max(len(source), len(target))
         work = _against_polygons(source, target, moments, rounding)
@@ -68,7 +68,8 @@ def _against_polygons(
     source: Cells, target: Cells, moments: bool, rounding: float
 ) -> Callable[[slice], _Overlaps]:
     """The smaller side goes in a tree, and the larger in batches. The target always cuts."""
-    by_source = len(source) > len(target)
+    source_boxes, target_boxes = source.boxes(), target.boxes()
+    target, by_source = on_common_corners(target, source, rounding), len(source) > len(target)
     many, few = (source, target) if by_source else (target, source)
     known, extents = np.empty((*few.lon.shape, 3)), np.empty((len(few), 2, 3))
     rounded = rounded_corners(few).tobytes()
@@ -78,7 +79,7 @@ def _against_polygons(
         extents[batch] = enclose(known[batch]) + np.radians([[-rounding], [rounding]])
 
     in_batches(prepare, len(few))
-    tree, source_boxes, target_boxes = BoxTree(extents), source.boxes(), target.boxes()
+    tree = BoxTree(extents)
 
     def work(batch: slice) -> _Overlaps:
         corners = _corners(many, batch)
@@ -124,11 +125,9 @@ def _between_boxes(
 
 
 def _against_boxes(
-    cells: Cells, boxed: Cells, is_target: bool, moments: bool, rounding: float
+    cells: Cells, boxed: Cells, is_target: bool, moments: bool
 ) -> Callable[[slice], _Overlaps]:
-    # An edge whose ends have moved onto a box's circle of latitude may bulge into the box.
-    bulge = 0 if is_target else rounding
-    sides, bounds = boxed.boxes(), cells.boxes() + np.array([0, 0, -bulge, bulge])
+    sides, bounds = boxed.boxes(), cells.boxes()
     index, count = boxes.Index(sides), max(len(boxed), 1)
 
     def work(batch: slice) -> _Overlaps:
@@ -137,8 +136,7 @@ def _against_boxes(
 
         def clip(pairs: slice) -> NDArray[Any]:
             own, theirs = cells.take(asked[pairs] + batch.start), sides[met[pairs]]
-            lines = theirs[:, :2], theirs[:, 2:]
-            corners, table = aligned(own, lines, _both_sides, rounding, not is_target)
+            corners, table = polygons.vectors(own.lon, own.lat), own.measures.table
             found = _clip.boxes(corners, corners.shape[1], table, theirs, pairs.start, moments)
             return _records(found, moments)
 
@@ -150,18 +148,16 @@ def _against_boxes(
 
 
 def _against_lattice(
-    cells: Cells, lattice: Cells, is_target: bool, moments: bool, rounding: float
+    cells: Cells, lattice: Cells, is_target: bool, moments: bool
 ) -> Callable[[slice], _Overlaps]:
-    ring = edges.closed(lattice.lon, rounding)
-    west, east = edges.intervals(ring) if is_target else edges.source_columns(lattice.lon)
-    meridians = np.union1d(west, east)
+    west, east = (edges.intervals if is_target else edges.source_columns)(lattice.lon)
     column_of, west, east = _narrow_columns(west, east)
     lat = np.sort(lattice.lat)
     row_of = np.argsort(lattice.lat[1:])
 
     def work(batch: slice) -> _Overlaps:
         own = cells.take(batch)
-        corners, table = aligned(own, (meridians, lat), _either_side, rounding, not is_target)
+        corners, table = polygons.vectors(own.lon, own.lat), own.measures.table
         found = _clip.lattice(corners, corners.shape[1], table, west, east, lat, moments)
         records = _records(found, moments)
         row, strip = np.divmod(records["second"], len(west))
@@ -175,16 +171,6 @@ def _against_lattice(
         )
 
     return work
-
-
-def _either_side(lines: Floats, values: Floats) -> tuple[Floats, Floats]:
-    turn = edges.whole_turns(values - lines[[0, -1]].mean())
-    before = np.searchsorted(lines[1:-1], values - turn)
-    return lines[before], lines[before + 1]
-
-
-def _both_sides(lines: Floats, _: Floats) -> tuple[Floats, Floats]:
-    return lines[:, :1], lines[:, 1:]
 
 
 def _narrow_columns(west: Floats, east: Floats) -> tuple[Ints, Floats, Floats]:

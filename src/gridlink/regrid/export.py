@@ -88,7 +88,7 @@ def _fill(
         written.append(writer.submit(_put_centres, file, target, "b"))
         rows = weights(method, source, target, rounding=0)  # Others use it as a plain sum.
         if strays:
-            rows = with_strays(rows, source.counted(), target, target.unmasked(), strays, 0)
+            rows = with_strays(rows, source.counted(), target, target.unmasked(), strays)
             rows = collect(len(rows), rows.targets(), rows.sources, rows.weights)
         written.append(writer.submit(_put_rows, file, rows))
         if method == "conservative":

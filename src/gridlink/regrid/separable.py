@@ -6,7 +6,7 @@ from gridlink.grids import edges
 from gridlink.grids.arrays import Floats, Ints, locate, spread, starts_of
 from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
-from gridlink.regrid.alignment import stretched
+from gridlink.regrid.alignment import rounding_if_nested, stretched
 from gridlink.regrid.rows import Rows, collect, combine
 
 
@@ -29,7 +29,7 @@ def conservative(source: Cells, target: Cells, moments: bool, rounding: float) -
 
 def _along_latitude(source: Cells, target: Cells, rounding: float) -> Rows:
     south, north = edges.intervals(target.lat)
-    rounding = edges.rounding_of((source.lat, target.lat), rounding)
+    rounding = rounding_if_nested(source.lat, target.lat, rounding)
     row, other, low, high = _overlaps(*edges.intervals(source.lat), target.lat, rounding)
     whole = edges.band(south, north)[row]
     moments = edges.upward(low, high) / whole[:, None]
@@ -49,7 +49,7 @@ def _overlaps_round(
 ) -> tuple[Ints, Ints, Floats, Floats]:
     """As `_overlaps`, for longitude edges: the source's are tried at every turn that may fit."""
     low, high = edges.source_columns(source)
-    rounding = edges.rounding_of((source, target), rounding)
+    rounding = rounding_if_nested(source, target, rounding)
     target = edges.closed(target, rounding)
     turns = range(
         int((target.min() - high.max()) // 360), int((target.max() - low.min()) // 360) + 1

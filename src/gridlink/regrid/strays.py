@@ -18,9 +18,7 @@ _MOST_SPREAD = 30_000_000
 _SLACK = 1e-9
 
 
-def with_strays(
-    rows: Rows, source: Cells, target: Cells, around: Cells, within: float, rounding: float
-) -> Rows:
+def with_strays(rows: Rows, source: Cells, target: Cells, around: Cells, within: float) -> Rows:
     """Adds the source area that no cell of `around` covers to the nearest of them.
 
     What is more than `within` metres from that, centre to centre, is dropped. `around` must have
@@ -29,7 +27,7 @@ def with_strays(
     if not (len(source) and len(around) and target.mask.any()):
         return rows
     near = around.take(around.touching(source.cover(180)))
-    lost = _uncovered(source, near.counted(), rounding)
+    lost = _uncovered(source, near.counted())
     is_stray = lost > _STRAY * source.area()
     if not is_stray.any():
         return rows
@@ -58,9 +56,7 @@ def _first_copies(cells: Cells, around: Cells) -> Ints:
     return np.asarray(first[both.originals[np.searchsorted(both.index, cells.index)]])
 
 
-def spread_out(
-    source: Cells, target: Cells, around: Cells, within: float, metres: float, rounding: float
-) -> Rows:
+def spread_out(source: Cells, target: Cells, around: Cells, within: float, metres: float) -> Rows:
     """Rows by which all that a cell receives, strays too, is shared by area within its plume.
 
     A plume is the cells whose centres are within `metres` of the receiving one's. `around` must
@@ -74,8 +70,8 @@ def spread_out(
     points, own, area = sea.points(), target.unmasked().points(), sea.area()
     near = np.flatnonzero(KDTree(own).query(points, distance_upper_bound=chord + _SLACK)[0] < 3)
     mouths = sea.take(near)
-    rows = weights("conservative", source, mouths, rounding=rounding)
-    rows = with_strays(rows, source, mouths, around, within, rounding)
+    rows = weights("conservative", source, mouths, rounding=0)
+    rows = with_strays(rows, source, mouths, around, within)
     counts = np.diff(rows.starts)
     near, counts = near[counts > 0], counts[counts > 0]
     reached = KDTree(points).query_ball_point(points[near], chord, return_length=True)
@@ -109,9 +105,9 @@ def _pairs(points: Floats, others: Floats, chord: float) -> tuple[Ints, Ints]:
     return ours[kept], theirs[kept]
 
 
-def _uncovered(source: Cells, by: Cells, rounding: float) -> Floats:
+def _uncovered(source: Cells, by: Cells) -> Floats:
     """Of each cell's source area, what the weights do not deliver."""
-    rows = weights("conservative", source, by, rounding=rounding)
+    rows = weights("conservative", source, by, rounding=0)
     place, overlaps = (
         locate(source.index, rows.sources)[0],
         rows.weights * by.area()[rows.targets()],

@@ -16,17 +16,22 @@ from gridlink.regrid.rows import Rows
 _SLIVER = 1e-3
 """The share of a cell by which a grid may overlap itself."""
 
-_FINER = 3.5
-"""Sizes beyond this ratio are unlike. It is no whole number, so that nested grids do not tie."""
+_UNLIKE = 1.01
+"""Largest cells beyond this ratio are not those of one grid, under one mask or another."""
 
 
-def rounding_for(source: Cells, target: Cells, diameters: tuple[float, float]) -> float:
+def rounding_for(source: Cells, target: Cells, diameters: tuple[float, float] = (1, 1)) -> float:
     """How far a target's edges may move. The diameters are the greatest in each whole grid.
 
-    Only a lattice's cells can share a coarse box's rounding. Other fine cells would bear it alone.
+    They move only between lattices, and between what may be two copies of one grid. Other cells
+    would not fit together afterwards, or a fine one would bear a coarse one's rounding alone.
     """
-    is_shared = source.boxed and target.rectilinear
-    return edges.LAST_BIT * (is_shared or diameters[0] < _FINER * diameters[1])
+    is_copy = (
+        source.boxed == target.boxed
+        and math.prod(source.shape) == math.prod(target.shape)
+        and max(diameters) < _UNLIKE * min(diameters)
+    )
+    return edges.LAST_BIT * (is_copy or (source.rectilinear and target.rectilinear))
 
 
 def weights(
@@ -43,13 +48,15 @@ def weights(
     unmasked cell within `reach` of that target cell.
 
     Against each source, a target's edges or corners are moved onto the source's, if they are within
-    `rounding` degrees of them and either came from 32-bit numbers. So those leave no slivers, and
-    each source is still shared out whole. A row's sum is then off by that rounding.
+    `rounding` degrees of them, either came from 32-bit numbers, and `rounding_for` allows it. So
+    those leave no slivers, and each source is still shared out whole. A row's sum is then off by
+    that rounding.
 
     With `copies`, equal grids copy even where they overlap themselves by rounding. Such rows do not
     conserve by `source_area`, which leaves that overlap out.
     """
     source, existing = source.counted(), target.unmasked()
+    rounding = min(rounding, rounding_for(source, target))
     overlap = separable if source.rectilinear and existing.rectilinear else clipping
     rows: Rows = overlap.conservative(source, existing, method == "conservative2", rounding)
     copied = np.zeros(len(existing), bool)
