@@ -154,3 +154,57 @@ takes the ratio across 3.5 changes weights by the rounding.
 
 **What stays.** Between grids of like size, a source that goes whole to its copy, whose area differs, cannot also give it a fraction of 1. So the fraction that 0.5.0 had there
 cannot be kept together with a total and with `clients9/12`. Slivers between polygons of two sizes were not tried again: removing them would bring this error back.
+
+## As given, or joined
+
+This section replaces the rules above where they differ.
+
+**Problem.** Each rule had been judged by slivers, totals and a uniform flux. None had been held against exact overlaps with an uneven field. The standard is now that a
+value is right for the corners as given, or for the common edges that they stand for, and that totals are kept.
+
+**First step.** Under `"cell"`, in merges and in maps, a moved edge shows in the value itself. So those take edges as given. A fine cell and its coarse neighbour had also
+moved their common edge differently, which lost part of a total. Now only a quarter of a cell's width holds a corner back.
+
+**The reference.** `tests/grids/exact_overlaps.py` integrates under the sides in extended precision, and shares no code with the package. It was run on 3,315 pairs with a
+32-bit grid: lattices, boxes, quadrilaterals, triangles and turned cells, with sources of 0.01° to 1.2°, in 13 arrangements. Values lay between 1 and 2, and a third were
+invalid. An error is the worst distance to the nearest right answer, under `"covered"`, in cells at least 1% covered. A lattice may be joined along one axis alone.
+*Slivers* are cells that are valid, but missing in double precision.
+
+| Pairs | Version | Value | Extensive value | Fraction | Slivers |
+| --- | --- | --- | --- | --- | --- |
+| 180 copies, other than two lattices | 0.5.0 | 8e-10 | 3e-9 | 1e-9 | 1,629 |
+| | First step | 3e-4 | 1e-3 | 1e-3 | 153 |
+| | Now | 2e-16 | 4e-16 | 2e-3 | 0 |
+| 195 of two lattices | 0.5.0 | 4e-11 | 6e-11 | 8e-11 | 3,328 |
+| | First step | 2e-4 | 1e-3 | 1e-3 | 405 |
+| | Now | 1e-12 | 5e-9 | 1e-3 | 982 |
+| 90 made to pass for copies, with cells down to 11 m | 0.5.0 | 4e-11 | 3e-9 | 1e-9 | 405 |
+| | First step | 9e-3 | 1e-3 | 8e-2 | 111 |
+| | Now | 4e-11 | 8e-11 | 8e-2 | 63 |
+| 2,850 others | 0.5.0, and now, with the same bits | 8e-9 | 3e-9 | 2e-8 | 48,865 |
+| | First step | 5e-2 | 2e-3 | 8e-2 | 22,007 |
+
+Under `"cell"`, all are within 3e-8 of the answer as given. Where the target covers the source, totals hold to 1e-10. Both are as in 0.5.0, which also counts overlaps narrower
+than 1e-10° as none. Only `conservative` was compared, and no pair had a pole or a seam.
+
+**Chosen.** Edges join only where the result is that of one geometry.
+
+| Change | What it gains by itself |
+| --- | --- |
+| Polygons and boxes join only if the grids may be copies: one kind of side, as many cells, and the largest within 1% | The last row. The rules for polygons against boxes are gone: see paths/polygons-onto-lines.patch |
+| Lattices join along an axis only if one subdivides the other, each line within a thousandth of a cell | The second group's values. Stretching had moved lines that cut sources |
+| Other copies join at any resolution | The first group's. At 1 km, only some corners had been within a thousandth |
+| A target's corner moves against all its sources, even those that lack it | 3e-6, between triangles cut along other diagonals. Covers have more slack than rounding, so a shard does know that source |
+| With `strays`, edges are as given | On paper: a shard might not know the source that moves another shard's corner |
+
+**Cost.** More than twice as many slivers as after the first step, though none that 0.5.0 lacks. What lies beyond a rim as given is a stray again.
+
+**What stays, as limits.** Slivers are the exact answer for the numbers given. A joined cell's fraction is the one figure that is further from 1 than in 0.5.0, by the
+rounding's share of its width. The two grids give that cell different areas. If its source goes to it alone, as `clients9/12` demands, and value × fraction × area is
+kept, then the fraction is their ratio. Grids that only pass for copies pay that too, though nothing demands that they join.
+
+| Not chosen; none was built | Why |
+| --- | --- |
+| Prove a copy by a digest of its corners in 32 bits | Ranks with only their own corners would have to add theirs up, and the bits would then depend on who holds masked cells |
+| Join no polygons | A curvilinear grid's own 32-bit file would give its invalid cells their neighbours' values again |
+| Set a joined cell's fraction to 1 | Budgets would not close |

@@ -1,6 +1,6 @@
 # Polygons' own rounded seam, and slivers along a coarser polygon's edge
 
-`values15/08`. The seam is fixed, and the slivers are open.
+`values15/08`. The seam is fixed, and the slivers are a stated limit: they are exact for the corners as given.
 
 **Found by** the author of ../single-precision-edges.md, and measured by an independent tester (both models).
 
@@ -11,6 +11,6 @@ arrived 6e-6 too large for a 1° source. Between polygons of two sizes, one grid
 
 **Why the slivers stay.** Each of four rules that were built lost part of a total on some other pair of grids. The numbers are in ../single-precision-edges.md.
 
-**The price where there are none.** A fine polygon on a coarse source's rounded edge bore that rounding alone, 0.1% at 1 km. A fine grid now stays as given. One that also has coarse cells is still open.
+**The price where there are none.** A fine polygon on a coarse source's rounded edge bore that rounding alone, 0.1% at 1 km. Polygons now stay as given, unless they may be a copy of the source.
 
-**Tests.** tests/runs/test_single_precision_seam.py, and two expected failures in tests/known_issues/test_masks.py.
+**Tests.** tests/runs/test_single_precision_seam.py, tests/plan/test_as_given_or_joined.py and tests/known_issues/test_masks.py.
