@@ -1,7 +1,8 @@
-"""Weight generation: its accuracy, and its speed beside CDO's. docs/weights.md has the results.
+"""The weights' accuracy and speed, beside CDO's and ESMF's. docs/weights.md has the results.
 
 python -m benchmarks.weights speed [--cdo PATH] [--cores 1 16] [--large]
 python -m benchmarks.weights agreement [--cdo PATH]
+python -m benchmarks.weights interpolation [--cdo PATH] [--esmf PATH] [--cores 1 16]
 python -m benchmarks.weights conservation
 python -m benchmarks.weights orders
 
@@ -15,8 +16,10 @@ import subprocess
 import sys
 import tempfile
 import time
+from itertools import product
 from pathlib import Path
 
+import netCDF4
 import numpy as np
 
 from gridlink.grids.grid import Grid
@@ -46,18 +49,16 @@ def run(*command):
     return time.perf_counter() - start
 
 
-def cdo_command(options, source, target, cores=1):
+def cdo_command(options, source, target, cores=1, operator="gencon"):
     """CDO takes its source grid from a field, which is made here and not timed."""
     field = source.with_suffix(".field.nc")
     if not field.exists():
         run(options.cdo, "-s", "-f", "nc2", f"const,1,{source}", field)
-    return options.cdo, "-s", "-f", "nc2", "-P", cores, f"gencon,{target}", field
+    return options.cdo, "-s", "-f", "nc2", "-P", cores, f"{operator},{target}", field
 
 
 def speed(options, folder):
     """Whole commands on the same grids, taken in turn, after one untimed run of each."""
-    os.environ.pop("PYTHONDONTWRITEBYTECODE", None)  # an installed package is compiled
-    os.environ["PYTHONPYCACHEPREFIX"] = str(folder)
     rows = (2277, 569) if options.large else (720, 180)
     kinds = [("regular", "regular"), ("rotated", "regular"), ("rotated", "polygons")]
     makers = {
@@ -115,6 +116,52 @@ def agreement(options, folder):
         yield difference < 1e-10
 
 
+def _errors(path, source, target):
+    """Of a smooth field at the centres, by a map as it is written. NaN where it has no row."""
+    given, wanted = (shapes.smooth(grid.cells().points()) for grid in (source, target))
+    with netCDF4.Dataset(path) as file:
+        names = "S row col" if "S" in file.variables else "remap_matrix dst_address src_address"
+        shares, row, column = (np.ravel(file[name][:]) for name in names.split())
+    found = np.bincount(row - 1, shares * given[column - 1], target.size)
+    return np.where(np.bincount(row - 1, minlength=target.size), abs(found - wanted), np.nan)
+
+
+def _peer(options, method, source, target, cores):
+    if method != "patch":  # Neither peer writes a Gaussian map.
+        return cdo_command(options, source, target, cores, "gendis")
+    ranks = (options.mpiexec, "-n", cores) if cores > 1 else ()
+    flags = "-m patch --ignore_unmapped --ignore_degenerate --no_log --64bit_offset -w"
+    return *ranks, options.esmf, "-s", source, "-d", target, *flags.split()
+
+
+def interpolation(options, folder):
+    """`patch` beside ESMF's, and the others beside CDO's. Whole commands are timed, in turns."""
+    print("method, cores: Gridlink's and the peer's mean error, worst error, median seconds; ratio")
+    pairs = {", ".join(names): [*map(_plain, names)] for names in PAIRS if REAL_GRIDS.is_dir()}
+    pairs["1°, rotated 1440×720"] = [shapes.regular(180), shapes.rotated(720)]
+    pairs["rotated 1440×720, 1°"] = pairs["1°, rotated 1440×720"][::-1]
+    maps = folder / "ours.nc", folder / "theirs.nc"
+    for number, (title, grids) in enumerate(pairs.items()):
+        print(title)
+        files = [shapes.save(grid, folder / f"{number}-{k}.nc") for k, grid in enumerate(grids)]
+        for method, cores in product(options.methods, options.cores):
+            ours = GRIDLINK, "weights", *files, "--method", method, "--cores", cores, "-o"
+            commands, times = (ours, _peer(options, method, *files, cores)), ([], [])
+            for _ in range(options.repeats):
+                for command, path, taken in zip(commands, maps, times, strict=True):
+                    path.unlink(missing_ok=True)
+                    taken.append(run(*command, path))
+            errors = np.array([_errors(path, *grids) for path in maps])
+            errors, seconds = errors[:, ~np.isnan(errors).any(axis=0)], np.median(times, axis=1)
+            print(
+                f"  {method}, {cores}:",
+                *(f"{each:.1e}" for each in (*errors.mean(axis=1), *errors.max(axis=1))),
+                f"{seconds[0]:.2f} {seconds[1]:.2f}; {seconds[1] / seconds[0]:.1f}",
+                flush=True,
+            )
+            yield seconds[1] >= 2 * seconds[0] and errors[0].mean() < 1.1 * errors[1].mean()
+
+
 def conservation(options, folder):
     print("grid: relative error of the worst cell, of the total; to 1°, then to a cubed sphere")
     for name, choice in shapes.real_grids():
@@ -146,12 +193,17 @@ def orders(options, folder):
 
 
 def main():
-    studies = {study.__name__: study for study in (speed, agreement, conservation, orders)}
+    each = speed, agreement, interpolation, conservation, orders
+    studies = {study.__name__: study for study in each}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("study", choices=studies)
     parser.add_argument("--cdo", default="cdo")
+    parser.add_argument("--esmf", default="ESMF_RegridWeightGen")
+    parser.add_argument("--mpiexec", default="mpiexec", help="of ESMF's MPI")
+    methods = ["patch", "distance", "gaussian"]
+    parser.add_argument("--methods", nargs="+", choices=methods, default=methods)
     parser.add_argument("--cores", type=int, nargs="+", default=[1, 16])
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--large", action="store_true", help="ten times the cells in both grids")
@@ -160,6 +212,8 @@ def main():
     if options.study in ("agreement", "conservation") and not REAL_GRIDS.is_dir():
         sys.exit(f"This study needs the real grid files in {REAL_GRIDS}.")
     with tempfile.TemporaryDirectory() as folder:
+        os.environ.pop("PYTHONDONTWRITEBYTECODE", None)  # an installed package is compiled
+        os.environ["PYTHONPYCACHEPREFIX"] = folder
         met = list(studies[options.study](options, Path(folder)))
     sys.exit(0 if all(met) else f"{met.count(False)} of {len(met)} targets missed")
 
