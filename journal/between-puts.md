@@ -17,7 +17,8 @@ begins between two puts begins at the earlier read.
 
 The model's own position is told as that of an `initial` file's reads is, so there is no new message. It is told after
 the get, and the next get [waits until both holders have it](bugs/between-restarts-under-harsh-faults.md). `frame.repeated` goes
-by the puts that were taken, and errs towards true.
+by the puts that were taken, and errs towards true. A new life may begin one get past the holders' position, since the last life may have died
+before they heard. At first only the puts were checked, so it could skip up to two periods of gets.
 
 ## The put at a cut
 

@@ -51,3 +51,20 @@ def test_a_conserved_field_has_the_integral_between_those_of_its_puts(start_run,
         for t in range(5):
             got = (sea.get("state", t)["heat"].filled() * FINE.area).sum((1, 2))
             np.testing.assert_allclose(got, before + (after - before) * t / 4, rtol=1e-6)
+
+
+@pytest.mark.parametrize("end", ["close", "abort"])
+@pytest.mark.parametrize("later", [4, 7])
+def test_a_new_life_cannot_skip_gets(start_run, end, later):
+    run = start_run(RUN)
+    with run.join("air", grid=COARSE) as air:
+        sea = run.join("sea", grid=FINE)
+        for t in (0, 4):
+            air.put("gases", t, {"co2": 400.0 + t})
+        assert [sea.get("gases", t)["co2"] for t in (0, 1)] == [400, 401]
+        air.put("gases", 8, {"co2": 408.0})
+        getattr(sea, end)()
+        with run.join("sea", grid=FINE) as sea:
+            with pytest.raises(gridlink.UsageError, match="would skip the read"):
+                sea.get("gases", later)
+            assert sea.get("gases", 2)["co2"] == 402

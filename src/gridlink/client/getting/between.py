@@ -20,6 +20,7 @@ from gridlink.client.net.session import Session
 from gridlink.config.coupling import BetweenCoupling
 from gridlink.config.meaning import is_bearing
 from gridlink.config.times.between import Line
+from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
 from gridlink.regrid.float_mode import in_standard_mode
 from gridlink.wire import messages as m
@@ -56,12 +57,16 @@ class ModelCursor(ReadCursor):
         return self._unread
 
     def check(self, time: int, deadline: float) -> None:
-        """Of an earlier life, only the puts that it took are certain. `served` checks those."""
+        """The holders may lack an earlier life's last get. `served` checks what is still kept."""
         reached = max(self._served.made_before, self.early, self._session.restart_time)
         if self.next is None and reached == self.coupling.first:
             return super().check(time, deadline)
         self.check_exists(time)
         self.check_next(time)
+        if self.next is None and reached != m.ANY:
+            unread = self.next_time()
+            if time > unread + self._every:
+                raise UsageError(f"it would skip the read at t={unread}, which is not made yet.")
         self.tell_receipt()
 
     def begin_at(self, time: int) -> None:
