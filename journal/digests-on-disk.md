@@ -17,7 +17,9 @@
 | **Far answers once both holders' files have the digest, or after a second once either has** | Built, in `broker/replication/digest_gate.py`, and checked by `protocol/trace.m` |
 
 The new bytes are saved, since the old ones are gone, and the put raises. It raises again in each life until the model goes on
-past those steps, or the run is rewound.
+past those steps, or the run is rewound. An independent check called that a wrong answer: one consumer has read the old bytes, and another
+reads the new ones, with no error of its own. Not saving them was not built. Release 0.5.0 documents that a model may catch the error and
+go on with its next put, which would then skip a step. So it stays a stated limit.
 
 The wait costs a put one or two synced writes. With one small rank on each side, on a busy machine, the median put went from
 0.6 ms to 1.8 ms (1,000 puts, one run each).
