@@ -98,3 +98,29 @@ and had frames after 15.3 s. The other models' longest wait was 16.3 s. There we
 | What does the bare probe with two copies take for Halvard's pieces on these machines? | 60 |
 | How much of the core goes to the tunnel, and how much slower is the slowest machine? | 60 |
 | Why do shards move with no fault? | 60 |
+
+These ran c7ecf728 on two more sets of 60 machines. The first set's demo results were over the size that could be fetched, and are lost.
+
+| On the second set | p50, p99, ms |
+| --- | --- |
+| `benchmarks.scale floor blocks`, three runs | 359, 683; 355, 821; 358, 692 |
+| Gridlink's exchange, after those | 209, 377 |
+
+**Gridlink is faster there than the bare probe,** which took 270–299 ms on the first set. The probe is plain Python and TCP with two copies, so it is a
+comparison, and no bound. It has Halvard's ocean and atmosphere, with 20 fields each way and no ice.
+
+The overhead over 96 steps was 8.6 ± 3.9% of 2,670 ms, with a p99 of 37%. The null arm gave 0.1 ± 5.2, and the known 2% gave 1.3 ± 3.8. None of 4.6 billion values was wrong.
+
+| Where that step's 230 ms go | ms | Share of the step |
+| --- | --- | --- |
+| An ocean machine's 6.9 MB over the tunnel, at 0.7 Gbit/s, on paper | 79 | 3.0% |
+| Ranks' and brokers' processor time for an exchange, on an average machine | 64 | 2.4% |
+| The median machine's exchange: ocean, atmosphere, ice | 94, 103, 145 | 3.5–5.4% |
+| The slowest machine of each component, in the median step | 165, 160, 185 | 6–7% |
+| The slowest of all | 209 | 7.8% |
+
+So the median ocean machine is within a fifth of what its second copy costs, and half of the overhead is the wait for the slowest. That is not always the same machine: the worst
+machine's own median is 161 ms. On the first set a fixed Python loop took 64 to 163 ms, with a median of 122, and the slowest machine of a turn took 1.54 times the median.
+Three per cent times that is 4.6%. So the must of 5% leaves these machines almost nothing beyond the copy itself, and the aim of 3% is out of their reach.
+
+No shard moved in that run, so the four earlier moves are still unexplained. Eleven late puts were looked into, and no holder was called slow.
