@@ -1,11 +1,15 @@
 """Bytes that never change, in memory, on this broker's disk, or both."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from math import inf
 from typing import NamedTuple
 
 from gridlink.wire.body import Body, Buffer
 
 LEAST_BUDGET = 32 << 20
+_UNSEEN_SHARE, _UNSEEN_GROWTH = 1 / 16, 16 << 20
+"""What blobs may take between two looks at the free memory: of that, and beyond their peak."""
 _NO_ROWS: Mapping[int, Buffer] = {}
 
 
@@ -19,11 +23,25 @@ class MemoryBudget:
 
     def __init__(self, budget: int) -> None:
         self.budget = self._most = budget
-        self.used = 0
+        self.used = self._peak = 0
+        self.free: Callable[[], float] = lambda: inf
+        self._look_at = inf
 
-    def follow(self, free: float) -> None:
+    def take(self, size: int) -> None:
+        """Puts can fill a machine between two ticks, so growth itself brings the next look."""
+        self.used += size
+        if self.used > self._look_at:
+            self.follow()
+
+    def follow(self) -> None:
         """Blobs may take as much as they leave free. The models and a spill need the rest."""
-        self.budget = int(min(self._most, max(LEAST_BUDGET, (self.used + free) / 2)))
+        self._peak = max(self._peak, self.used)
+        self._look_at = self._peak + _UNSEEN_GROWTH
+        with suppress(OSError):  # At the limit of open files, the last budget stands.
+            free = self.free()
+            self.budget = int(min(self._most, max(LEAST_BUDGET, (self.used + free) / 2)))
+            unseen = _UNSEEN_SHARE * max(free, LEAST_BUDGET)
+            self._look_at = min(self._look_at, self.used + unseen)
 
 
 class Blob:
@@ -42,7 +60,7 @@ class Blob:
         self.rows = _NO_ROWS
         """Of a piece in a slot: what its rank has made of it, by the number of the plan."""
         if data is not None:
-            memory.used += size
+            memory.take(size)
 
     @classmethod
     def of(cls, memory: MemoryBudget, body: Body) -> "Blob":
@@ -59,7 +77,7 @@ class Blob:
     def fill(self, data: Buffer) -> None:
         """Take bytes that have been checked against the digest, in place of any on disk."""
         self.evict()
-        self._memory.used += self.size
+        self._memory.take(self.size)
         self.data, self.place = data, None
 
     def evict(self) -> None:
