@@ -8,7 +8,7 @@ from gridlink import errors
 from gridlink.broker.replication import backlog, state_transfer
 from gridlink.client import admin
 from gridlink.wire import messages as m
-from tests.simulator import backlogs, faults
+from tests.simulator import backlogs, faults, sickness
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import OUTPUT
 from tests.simulator.scripting import (
@@ -69,6 +69,28 @@ def test_puts_go_on_and_status_names_the_steps_with_one_copy(durability):
         faults.destroy_broker(world, HOME)
 
     play(lagging(run={"durability": durability}), story)
+
+
+def test_the_put_that_waited_through_the_failover_goes_out_before_the_copy_takes_its_link():
+    def story(world):
+        air, events = after(world, AIR, "get", 2, pause=True), []
+        after(world, OCEAN, "put", 15)
+
+        def tap(end, message):
+            if isinstance(message, m.GetBlobs) and backlogs.is_backlog_line(end):
+                events.append("copy")
+            elif isinstance(message, m.Put) and end.rank == OCEAN and message.epoch > epoch:
+                events.append("put")
+
+        epoch = placement(world).epoch
+        world.network.taps.append(tap)
+        sickness.slow_links(world, [world.brokers[HOME].machine], 5)
+        faults.destroy_broker(world, far_holder(world))
+        expect(lambda: {"put", "copy"} <= set(events))
+        assert events[0] == "put"
+        air.resume()
+
+    play(lagging(), story)
 
 
 def test_a_partial_near_holder_serves_old_steps_before_their_turn():

@@ -26,10 +26,10 @@ def test_each_record_brings_the_log_to_the_holders_state(monkeypatch, seed):
     add_changes, records = ShardStore._add_changes, []
     begin_copy, to_come = BacklogCopy.__init__, {}
 
-    def noting(copy, epoch, finished):
+    def noting(copy, epoch, finished, transfer):
         key = epoch.store, epoch.number
         to_come[key] = {b.digest for b in freeze(epoch.state)[1] if not b.is_at_hand}
-        begin_copy(copy, epoch, lambda: (to_come.pop(key), finished()))
+        begin_copy(copy, epoch, lambda: (to_come.pop(key), finished()), transfer)
 
     def checked(store, batch, state):
         if (blobs := add_changes(store, batch, state)) is not None:

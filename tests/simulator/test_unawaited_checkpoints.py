@@ -1,6 +1,7 @@
 """Ranks go on while their checkpoints are on their way."""
 
 from random import Random
+from unittest.mock import patch
 
 import pytest
 
@@ -9,6 +10,7 @@ from gridlink.broker.state.rank_state import RankState
 from gridlink.broker.state.shard_state import ShardState
 from gridlink.wire import messages as m
 from tests.simulator import backlogs, faults, nemesis, together
+from tests.simulator.rank import Rank
 from tests.simulator.scripting import (
     OCEAN,
     after,
@@ -51,7 +53,8 @@ def test_one_completes_while_its_model_makes_no_call():
 def test_one_that_waits_for_a_backlog_outlasts_a_later_get_that_times_out():
     def story(world):
         after(world, OCEAN, "put", 6)
-        with holding(world, m.GetBlobs, backlogs.is_backlog_line):
+        never_waiting = patch.object(Rank, "_perhaps_redeem")  # or it may, at any step
+        with holding(world, m.GetBlobs, backlogs.is_backlog_line), never_waiting:
             faults.destroy_broker(world, far_holder(world))
             shard = after(world, OCEAN, "began checkpoint", 10).link._session.shard
             cancels = listen(world, m.Cancel)

@@ -24,6 +24,7 @@ WINDOW = 16 << 20
 """The most bytes of blobs asked for at a time, if there are several, and written at once."""
 _BURST = 0.1
 """Seconds that a window should take. A rest as long follows, since the puts share its link."""
+_LONGEST_REST = 1.0
 _MOST_ROUNDS = 20
 """Of asking for blobs that the partner has released, and this holder has yet to."""
 
@@ -52,7 +53,9 @@ def backlog_of(state: ShardState) -> dict[bytes, Blob]:
 
 
 class BacklogCopy:
-    def __init__(self, epoch: ShardEpoch, finished: Callable[[], None]) -> None:
+    def __init__(self, epoch: ShardEpoch, finished: Callable[[], None], transfer: float) -> None:
+        """The state took `transfer` seconds to come, with each output's last put. The ranks now
+        repeat as many puts, which have waited through the whole failover, so those go first."""
         self._epoch = epoch
         self._finished: Callable[[], None] | None = finished
         absent = [blob for blob in freeze(epoch.state)[1] if blob.data is None]
@@ -63,10 +66,11 @@ class BacklogCopy:
         self._awaited: dict[bytes, list[Callable[[], None]]] = {}
         self._received: list[Blob] = []
         self._window: set[bytes] = set()
-        self._width, self._asked_at = WINDOW / 16, 0.0
+        self._width, self._asked_at = WINDOW / 64, 0.0
         self._rounds = 0
-        self._checking, self._resting = True, False
+        self._checking = self._resting = True
         self._rest_timer = epoch.timer(self._end_rest)
+        self._rest_timer.set(min(transfer, _LONGEST_REST))
         self._round_timer = epoch.timer(self._next_round)
         self._repaired = epoch.handlers[m.BlobData]
         epoch.handlers[m.BlobData], epoch.fetch_first = self._fill, self._fetch_first
@@ -152,7 +156,7 @@ class BacklogCopy:
         self._width = min(WINDOW, max(WINDOW / 64, self._width * (2 if took < _BURST else 0.5)))
 
         def rest() -> None:
-            self._rest_timer.set(max(0.0, self._asked_at + took + min(took, 10 * _BURST) - now()))
+            self._rest_timer.set(max(0.0, self._asked_at + took + min(took, _LONGEST_REST) - now()))
 
         if sum(blob.size for blob in self._received) < WINDOW:
             return rest()
