@@ -8,8 +8,12 @@ import pytest
 
 from gridlink import UsageError
 from gridlink.client import admin
+from gridlink.wire.folder import RunFolder
+from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.launch.runs import free_seeds, start_machine
+from tests.launch.test_machines import frozen_while_the_run_ends
 from tests.runs.stories import GRID, check, exchange, model, pair, put
 from tests.runs.test_detaching import detached
 from tests.runs.test_recovering_together import ARCHIVE, TOGETHER
@@ -55,6 +59,37 @@ def test_a_job_outlives_all_its_brokers_though_one_component_had_finished(start_
     hold.unlink()
     assert job.wait() == 0 or "Restarting it" in job.output, job.output
     promised(job.wait() == 0, job.output)
+
+
+@open_bug("endings16/03")
+def test_so_does_a_job_of_shares(start_run):
+    etcd_or_skip()
+    keys = {"puts": True, "checkpoint_every": 10}
+    text = "".join(model(n, command=f"python model.py {n}", **keys) for n in ("land", "ocean"))
+    run, seeds = start_run(text, up=False), free_seeds()
+    (run.path / "model.py").write_text(_CHECKPOINTS_AND_WAITS)
+    (hold := run.path / "hold-ocean").touch()
+    machines = [start_machine(run, seeds, index, f"{index}/3") for index in range(3)]
+    folders = [RunFolder(run.path / f"disk{index}") for index in range(3)]
+
+    def only_the_ocean_is_left():
+        view = admin.browse(folders[0], PATIENCE, ("run", "component/", "ended/"))
+        return bool(view.components["ocean"].checkpoint and view.has_exited("land", 0, 1))
+
+    wait_until(lambda: outcome(only_the_ocean_is_left) is True)
+    pids = [folder.card(f"m{index}").pid for index, folder in enumerate(folders)]
+    for blow, pid in product((signal.SIGSTOP, signal.SIGKILL), pids):
+        os.kill(pid, blow)
+    hold.unlink()
+    statuses = [machine.wait() for machine in machines]
+    promised(not any(statuses), [machine.output for machine in machines])
+
+
+@open_bug("copies2/07")
+def test_a_machine_that_was_cut_off_at_the_end_exits_with_0(start_run, tmp_path):
+    etcd_or_skip()
+    _, straggler = frozen_while_the_run_ends(start_run, tmp_path, late=2)
+    promised(straggler.wait() == 0, straggler.output)
 
 
 def test_the_last_cut_is_kept_by_a_model_that_a_detach_lets_run_ahead(start_run):

@@ -10,6 +10,7 @@ from gridlink.apps.stand_in import stand_in
 from gridlink.forcing import Forcing, grid
 from tests.bindings.forced import DAY, run_file, saved
 from tests.bindings.netcdf_files import dataset
+from tests.bindings.test_dates_and_zeros import with_land
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_fields import ONES, SOUTH
 from tests.bindings.test_forcing_times import uniform
@@ -22,6 +23,14 @@ def test_four_of_five_records_that_are_missing_at_an_end_are_a_gap(tmp_path):
     days = [0, 5, 10, 15, 16, 17, 18]
     data = outcome(opened, [uniform(days, days)], tmp_path, until=9 * DAY)
     promised(isinstance(data, ConfigError), "they pass for another frequency")
+
+
+@open_bug("values2-frozen-lakes")
+def test_a_sea_that_is_truly_at_0_degrees_is_taken(tmp_path):
+    half_frozen = with_land(4, "degC", standard_name="sea_surface_temperature")
+    found = outcome(opened, [half_frozen], tmp_path, run_file('["x"]'))
+    assert not isinstance(found, ConfigError) or "exactly 0" in str(found), found
+    promised(not isinstance(found, ConfigError), found)
 
 
 @open_bug("user/02")

@@ -9,7 +9,7 @@ from concurrent.futures import wait
 import psutil
 
 import gridlink
-from tests.harness import wait_until
+from tests.harness import PATIENCE, wait_until
 from tests.known_issues.verdict import open_bug, promised
 from tests.runs.mishaps import cut_power
 from tests.runs.stories import GRID, INDEX, Pending, exchange, model, pair, put, read
@@ -48,7 +48,7 @@ def test_a_guest_is_gone_once_all_have_closed_though_one_rank_was_restarted_alon
             puts,
             Pending(lambda: read(first, *range(first.next_time("ocean"), 200, 10), cells=INDEX[0])),
         ],
-        5,
+        PATIENCE,
     )
     late = attach(1).next_time("ocean")
     promised(late == 100, f"the next guest attached at 100, and its second rank begins at {late}")
@@ -63,7 +63,7 @@ def test_an_interrupted_get_with_no_segment_lets_no_held_put_through(story):
     held = Pending(put, ocean, 30).still_waits()
 
     def interrupt():
-        wait([held], 3)
+        wait([held], PATIENCE)
         raise KeyboardInterrupt
 
     striking(after_the_read_is_noted, interrupt)
@@ -107,7 +107,7 @@ def test_a_rank_that_only_puts_holds_its_producer_even_if_no_digests_are_left(st
         file.unlink()
     ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b1")
     put(air, *range(0, 200, 10))
-    done, _ = wait([Pending(put, ocean, *range(10, 200, 10))], 5)
+    done, _ = wait([Pending(put, ocean, *range(10, 200, 10))], PATIENCE)
     promised(not done, "19 reads are unread, and max_behind is 4")
 
 

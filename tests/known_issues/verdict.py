@@ -10,8 +10,8 @@ class Shown(AssertionError):
 
 
 def open_bug(name):
-    """Not strict, since some are races. `name` is the bug's name in journal/bugs/."""
-    return pytest.mark.xfail(reason=name, raises=Shown, strict=False)
+    """`name` is the bug's name in journal/bugs/."""
+    return pytest.mark.xfail(reason=name, raises=Shown, strict=True)
 
 
 def promised(holds, found):

@@ -222,8 +222,7 @@ if "--share" in sys.orig_argv:
 """
 
 
-@pytest.mark.parametrize("late", [2, 3], ids=["seed", "other"])
-def test_a_machine_that_was_frozen_while_the_run_ended_ends_too(start_run, tmp_path, late):
+def frozen_while_the_run_ends(start_run, tmp_path, late):
     text = coupled(ranks=1).replace('lost = "60s"', 'lost = "10s"')
     run, seeds = start_run(text, up=False), free_seeds()
     (hold := run.path / "hold-ocean-6").touch()
@@ -239,6 +238,12 @@ def test_a_machine_that_was_frozen_while_the_run_ended_ends_too(start_run, tmp_p
     hold.unlink()
     results(machines)
     broker.kill()  # Whatever the others sent it last is lost, as it is behind a cut.
+    return run, straggler
+
+
+@pytest.mark.parametrize("late", [2, 3], ids=["seed", "other"])
+def test_a_machine_that_was_frozen_while_the_run_ended_ends_too(start_run, tmp_path, late):
+    run, straggler = frozen_while_the_run_ends(start_run, tmp_path, late)
     assert straggler.wait() == 75
     assert "the seeds are gone, and have not said whether the run did" in straggler.output
     assert reads(run, "atmosphere") == EVERY_STEP

@@ -15,6 +15,7 @@ import pytest
 import gridlink
 from tests.grids.gridfiles import EAST, NORTH, SEA, sheared, write
 from tests.harness import Run, cli, gridlink_command
+from tests.known_issues.verdict import open_bug, promised
 from tests.runs import stored
 from tests.runs.stories import globe
 
@@ -140,6 +141,13 @@ def test_edges_past_a_turn_go_on(run):
     with run.join("land", grid=gridlink.Grid.rectilinear(*PAST_A_TURN)) as link:
         np.testing.assert_allclose(link.get("in", 1, timeout=60)["x"].filled(0), 1)
     assert "land.in goes on as Gridlink 0.4.0 began it" in logged(run)
+
+
+@open_bug("values2/11")
+def test_edges_past_a_turn_count_no_area_twice(run):
+    with run.join("land", grid=gridlink.Grid.rectilinear(*PAST_A_TURN)) as link:
+        _, received = link.get("in", 1, timeout=60).budget("x")
+    promised(received == pytest.approx(globe(8, 4).area.sum(), rel=1e-9), received)
 
 
 def test_edges_past_a_turn_go_on_after_a_gain(run):

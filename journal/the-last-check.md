@@ -1,0 +1,81 @@
+# The last check of 0.6.0
+
+The last round of features brought 500 bugs behind a green CI. So every check that the suite leaves out was run on the
+finished code. The host had 32 cores, which others shared, at a load of about 50.
+
+## Results
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `make model` | c7ecf728 | 218 of 218 cases |
+| `make promises`, seed 495389 | c7ecf728 | 21 of 22 runs held. The other found [a bug in the way round to a holder](rank-detours.md), now fixed |
+| The 32 tests of 0.5.0's open bugs that had to pass | c7ecf728 | All pass |
+| The seven acceptance stories | c7ecf728 | All hold |
+| Testers' 249 scripts | c7ecf728 | 225 hold as written, and 232 with their triggers left out. The rest are below |
+| 0.5.0's tutorial, pages and examples, by its own nine tests | a8331365 | All pass, unchanged |
+| `make demo` on a fresh clone | a8331365 | 2.8 billion values, none wrong |
+
+## Fresh seeds
+
+They were run with `--harsh --mixed --first 9100000`, at c7ecf728.
+
+| Seed | Breach | Cause |
+| --- | --- | --- |
+| 9101939 | A get was not answered | The referee. It excuses a get past the end, whose producer waits to close, but knew it by only one of its two names |
+| 9104282 | A shard was lost with one disk | [A bug](bugs/a-late-coordinator-disowned-a-copy.md), now fixed |
+| 9110294 | Two reads came again, both marked | [A bug](bugs/two-reads-come-again-after-a-power-cut.md), still open |
+
+## The scripts that do not hold as written
+
+Where an upgrade step explains a script, a copy that takes the step was run too.
+
+| Scripts | Why | The copy |
+| --- | --- | --- |
+| `known/17`, `35`, `39`, `leads/07`, `specs/04`, `storage/01`, `06` | Upgrade step: a run on tmpfs must be disposable | All 7 hold |
+| `connectors/03` | Upgrade step: a consumer that stops early must detach | Holds |
+| `connectors/01`, `14`, `15` | Upgrade step: an archiver's ranks wait for each other, so none gets ahead | All 3 hold, without their wait for that |
+| `experiments/04` | The same, and then its edit is refused, as in the next row | |
+| `connectors/12`, `13`, `experiments/10`, `20` | Upgrade step: finish the job or rewind before an edit. The edit that did the harm is refused | |
+| `launch/06`, `14` | They expect status 75 for a lost node. The job now goes on without it | Both hold, if they ask for further reads |
+| `leads/05`, `production/04`, `experiments/12` | They need PyTorch, or 0.3.0 | All 3 hold, unchanged, once they have it |
+| `experiments/21` | A [known issue](../docs/known-issues.md): after an edit, saved steps wait for their producer's join | |
+| `failures/05` | A miss: a Slurm job that loses its first node idles until Slurm notices | |
+| `failures/11` | [A miss](short-memory.md): brokers are killed at a limit of memory that nothing shows them | |
+
+Of the 17 that fail without their triggers, 16 are among these. The other is `reports/04`, which needs the upgrade step
+`--stamped`, and then holds both ways.
+
+## Costs
+
+These were measured at c7ecf728.
+
+| Figure | Aim | Found |
+| --- | --- | --- |
+| Syncs on a checkpoint's path | Under 3 | 2.25 |
+| The same with `wait=False` | Under 0.3 | 0.04 |
+| Bytes written for each byte put, when models recover together | Under 0.5 | 0.46 |
+| File operations as a rank starts | At most 400 | 398 |
+| Set-up for each pair of machines | At most 2.5 ms | 2.5 ms |
+| A broker's growth for each cell of the whole grid: plain | Under 15 bytes | 11 |
+| With a budget, in three runs | | 37, 0 and 4 |
+| With strays | | **19** |
+| With a map file | | **26** |
+
+The last four compare the largest peak of 16 brokers with that of 4. As the budget's three runs show, their noise is
+larger than the aim, so the aim is not shown to be met.
+
+## Second readings
+
+The tests that were changed between 85710027 and c7ecf728 were read beside their old forms, by a developer (a model) who
+had written none of the changes.
+
+| Change | Verdict |
+| --- | --- |
+| `World.await_close` also ends if a rank of a detached component has failed | As strict. It stands for the model's own barrier, in which no call of Gridlink's is made. Such a rank is never started again, so the old wait could not end. Its error has been judged before, and each close that follows is judged too |
+| `test_between_restarts.py` became tests in `test_between.py` | Stricter. Its three seeds were expected to fail, and must now pass, with a fourth. They draw their numbers in the same order |
+| `test_rebuilt_records.py` | Stricter: one more assertion |
+| `sickness.relaunch`, `mutations.py`, `test_room.py`, and the new words for stamps and marks | The same demands. Each patch raises if its target is missing |
+
+The known issues' expected failures were not strict, since three were races against a wait of some seconds. Those waits
+now last until the bug shows, and all are strict. Four entries had no test, and now have one. The failures on 1,000
+machines still have none.
