@@ -33,7 +33,10 @@ def test_a_globe_is_covered_and_keeps_its_total(kinds, types, strides):
     values = np.random.default_rng(0).random(source.size)
     for method in "conservative", "conservative2":
         coupling = couple(reads={"f": ReadField(source="f", method=method)})
-        np.testing.assert_allclose(read(coupling, source, target, values)[1], 1, 1e-10)
+        found, fractions = read(coupling, source, target, values)
+        wanted, _ = read(coupling, *grids(kinds, ("f8", "f8"), strides), values)
+        np.testing.assert_allclose(fractions, 1, 1e-10)
+        np.testing.assert_allclose(found.filled(-1), wanted.filled(-1), 0, 1e-3)
     assert read(TOTAL, *rounded, values)[0].sum() == pytest.approx(values.sum(), 1e-13)
     np.testing.assert_allclose(read(couple(merge_begins=0), *rounded, values)[1], 1, 1e-10)
 
