@@ -74,7 +74,7 @@ def read_input(
         strays_within=table.read("strays_within", distance, 0.0) or UNSET,
         spread=table.read("spread", distance, 0.0) or UNSET,
     )
-    if isinstance(spec.lag, Months) and not isinstance(spec.read_every or spec.every, Months):
+    if isinstance(spec.lag, Months) and not isinstance(spec.every, Months):
         table.fail(
             "lag",
             "months differ in length, so some puts would be read twice, and some never. Give the "
