@@ -318,8 +318,9 @@ def enter(
             inputs[name] = BetweenInput(session, coupling, opened(Input, coupling.served), shape)
         else:
             inputs[name] = opened(Input, coupling.with_all_versions())
+    remasked_at = run.edited_at if run.remasked and run.edited_at else 0
     outputs = {
-        name: Output(session, sender, spec, name, writer, joined)
+        name: Output(session, sender, spec, name, writer, joined, remasked_at)
         for name, writer in writers.items()
     }
     starting = {i.coupling.input.grid for i in inputs.values() if i.coupling.input.initial}

@@ -65,15 +65,16 @@ class Output:
         name: str,
         writer: PieceWriter,
         joined: m.Joined,
+        remasked_at: int,
     ) -> None:
         self._session, self._sender, self._writer = session, sender, writer
         self._name, self.period = name, spec.outputs[name].every
         output, start = spec.outputs[name], session.restart_time
         self._spec, self._recovered = spec, joined.recovered
         self._end = output.boundary(output.end) or m.ANY
-        may_differ = spec.replay != "exact" or start in session.rewinds
-        self._stands_before = output.boundary(start) if output.ahead and may_differ else 0
-        """A put that was made `ahead` of a cut outlasts any rewind, so its replay may differ."""
+        changed_at = start if spec.replay != "exact" or start in session.rewinds else remasked_at
+        self._stands_before = output.boundary(changed_at) if output.ahead else 0
+        """A put made `ahead` of a cut outlasts a rewind or a new mask, so its replay may differ."""
         self._replayed: Body | None = None
         """The last piece that differed from the saved one."""
         self._credit_word = credit_word(spec.outputs, name)
