@@ -132,6 +132,7 @@ describes today's system.
 - [Where an exchange's time goes](exchange-speed.md)
 - [Where the step goes](where-the-step-goes.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes.md)
+- [The size of the source](size-of-the-source.md)
 - [The step's figures](step-figures.md)
 - [The new step on separate machines](separate-machines.md)
 - [Overhead on separate machines](overhead-on-separate-machines.md)
@@ -145,6 +146,7 @@ describes today's system.
 - [The full-size checks of 0.5.0](full-size-checks.md)
 - [What Gridlink assumes of other systems](other-peoples-formats.md)
 - [Second readings of changed tests](second-readings.md)
+- [The last check of 0.6.0](the-last-check.md)
 
 ## Designs that were not kept
 

@@ -13,11 +13,13 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A get spun for ever at the limit of open files](a-get-spun-at-the-limit-of-open-files.md)
 - [A get that raised had already filled its arrays](a-get-that-raised-had-filled-its-arrays.md)
 - [A large piece passed for a silent broker](a-large-piece-passed-for-silence.md)
+- [A late coordinator disowned a copy that `down` had counted](a-late-coordinator-disowned-a-copy.md)
 - [A first poll, or a put on its way, completed a deadlock](a-poll-or-a-put-on-its-way-completed-a-deadlock.md)
 - [A rank that nobody read cost the run its cuts](a-rank-that-nobody-read-cost-the-run-its-cuts.md)
 - [A replaced rank that was cut off finished its poll](a-replaced-rank-finished-its-poll.md)
 - [The ranks of a guest that was run again began at different steps](a-second-guest-of-several-ranks-was-torn.md)
 - [A rank with a short watchdog never followed a failover](a-short-watchdog-never-followed-a-failover.md)
+- [A simulated rank waited for detached peers](a-simulated-rank-waited-for-detached-peers.md)
 - [A Zarr store took edited areas for its old records](a-store-took-edited-areas-for-its-old-records.md)
 - [A test stopped the run before its archiver had joined](a-test-stopped-the-run-before-its-archiver-had-joined.md)
 - [A wait that failed counted as the rank's own stall](a-wait-that-failed-counted-as-a-stall.md)
@@ -25,7 +27,9 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A withdrawn checkpoint, or a call of `coverage`, completed a deadlock](a-withdrawn-checkpoint-or-coverage-completed-a-deadlock.md)
 - [`DataLost` advised a restart that could not help](advice-for-a-shard-with-no-disk.md)
 - [An interrupt passed for a malformed message](an-interrupt-passed-for-a-malformed-message.md)
-- [Restarts of a reader between puts (open)](between-restarts-under-harsh-faults.md)
+- [Under `run.end`, the archiver left out its last day in silence](archive-last-day-under-run-end.md)
+- [An archiver whose ranks shared no folder waited for ever](archiver-without-a-shared-folder.md)
+- [Restarts of a reader between puts](between-restarts-under-harsh-faults.md)
 - [A half-made read gets both weights if no shard has a plan](changeover-04-no-stored-plan.md)
 - [A map that is now refused cannot be mended without a shared folder](changeover-08-refused-map-without-a-shared-folder.md)
 - [A merge's parts change over at different reads](changeover-09-parts-of-a-merge.md)
@@ -228,6 +232,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [After an edit, saved steps wait for their producer to join](experiments-21-steps-wait-for-their-producer.md)
 - [New seeds began a new run beside the old one's holders](failures-07-new-run-beside-the-old.md)
 - [A spare does not replace a machine that is dead from the start](faults-09-node-dead-from-the-start.md)
+- [A component that had finished was started again on a lost node](finished-component-on-a-lost-node.md)
 - [A machine whose broker was given up raced the end of the run](given-up-machine-raced-the-end-of-the-run.md)
 - [An interrupt could be swallowed, or replaced by another error](interrupts-that-were-swallowed-or-replaced.md)
 - [A close dropped unread steps, though no put followed it](known-01-a-close-drops-steps-with-no-put.md)
@@ -367,6 +372,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [Ice cover with flags for land was held](reports-14-ice-cover-held.md)
 - [A clock with no colon was taken for a time zone](reports-15-clock-taken-for-zone.md)
 - [A replay's next_time gave a read that the run had passed over](reports-16-replay-begins-at-another-read.md)
+- [A new period gave an open mean's saved puts another weight](retiming-01-saved-mean-had-another-weight.md)
 - [A rewind let a mask widen under reads that were in the way](rewind-hides-reads-from-a-widening.md)
 - [The check of room counted a piece once for each of its readers](room-shared-pieces-counted-twice.md)
 - [The couplings did not fit one message](scale-01-couplings-overflow-a-message.md)
@@ -458,6 +464,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [Two leads in regridding that were no bugs](two-leads-in-regridding.md)
 - [Two places changed a model's own error](two-places-changed-a-models-own-error.md)
 - [Two ranks' lines ran together in a test](two-ranks-lines-ran-together-in-a-test.md)
+- [Two reads come again after a power cut of a synced run (open)](two-reads-come-again-after-a-power-cut.md)
 - [A stand-in could not rejoin with other fields, files or readers](user-01-stand-in-locked-out.md)
 - [A stand-in's later jobs dropped values under the first job's mask](user-02-stand-in-drops-values.md)
 - [A detached viewer ended the run, and every later job](user-03-detached-viewer-ended-the-run.md)
@@ -538,6 +545,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [After a rewind the viewer showed the abandoned history as live](viewer-01-abandoned-snapshots.md)
 - [The viewer's numbers ran into their units, and lost their differences](viewer-02-misleading-numbers.md)
 - [The viewer logged a new job as losses, and ringed a cell that had recovered](viewer-03-false-losses-and-rings.md)
+- [A job waited `timeouts.stalled` for a quorum that it had lost](voter-lost-beside-a-learner.md)
 - [A replaced life used an answer that had come between its polls](waits2-01-late-delivery-to-a-replaced-life.md)
 - [A poll that was given up made other ranks' gets fail at once](waits2-02-poll-that-was-given-up.md)
 - [A get raised `PeerLost` for a producer that was back](waits2-03-stale-verdict.md)

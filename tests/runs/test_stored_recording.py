@@ -40,7 +40,7 @@ def store(archive):
 
 
 @pytest.mark.parametrize(
-    "archive", [*WITHOUT_SENT, "recording_0.3.0.tar.gz", "recording_0.5.0.tar.gz"]
+    "archive", [*WITHOUT_SENT, *(f"recording_0.{n}.0.tar.gz" for n in (3, 5, 6))]
 )
 def test_a_stored_recording_replays_with_its_masks_and_budgets(archive, tmp_path, monkeypatch):
     stored.unpack(archive, tmp_path)
