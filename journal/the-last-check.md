@@ -1,7 +1,7 @@
 # The last check of 0.6.0
 
 The last round of features brought 500 bugs behind a green CI. So every check that the suite leaves out was run on the
-finished code. The host had 32 cores, which others shared, at a load of about 50.
+finished code. The host had 32 cores, which others shared, at a load of 50 to 600.
 
 ## Results
 
@@ -14,6 +14,9 @@ finished code. The host had 32 cores, which others shared, at a load of about 50
 | Testers' 249 scripts | c7ecf728 | 225 hold as written, and 232 with their triggers left out. The rest are below |
 | 0.5.0's tutorial, pages and examples, by its own nine tests | a8331365 | All pass, unchanged |
 | `make demo` on a fresh clone | a8331365 | 2.8 billion values, none wrong |
+| The demo from a wheel, with its sources gone | a8331365 | The same |
+| Every release's stored runs, recordings and archives | 0a68cc01 | All 64 tests pass |
+| Public names and the commands' options, against 0.5.0's | 0a68cc01 | No option is gone, and no documented name but those in the upgrade steps |
 
 ## Fresh seeds
 
@@ -39,7 +42,7 @@ Where an upgrade step explains a script, a copy that takes the step was run too.
 | `launch/06`, `14` | They expect status 75 for a lost node. The job now goes on without it | Both hold, if they ask for further reads |
 | `leads/05`, `production/04`, `experiments/12` | They need PyTorch, or 0.3.0 | All 3 hold, unchanged, once they have it |
 | `experiments/21` | A [known issue](../docs/known-issues.md): after an edit, saved steps wait for their producer's join | |
-| `failures/05` | A miss: a Slurm job that loses its first node idles until Slurm notices | |
+| `failures/05` | A miss: a Slurm job that loses its first node idles until Slurm notices | With a longer wait, it is requeued after 397 s, and loses nothing |
 | `failures/11` | [A miss](short-memory.md): brokers are killed at a limit of memory that nothing shows them | |
 
 Of the 17 that fail without their triggers, 16 are among these. The other is `reports/04`, which needs the upgrade step
@@ -71,10 +74,22 @@ had written none of the changes.
 
 | Change | Verdict |
 | --- | --- |
-| `World.await_close` also ends if a rank of a detached component has failed | As strict. It stands for the model's own barrier, in which no call of Gridlink's is made. Such a rank is never started again, so the old wait could not end. Its error has been judged before, and each close that follows is judged too |
+| `World.await_close` also ends if a rank of a detached component has failed | As strict. It stands for the model's own barrier, in which no call of Gridlink's is made. Such a rank is never started again, so the old wait could not end: under it, seeds 9000229 and 9001849 hang with only that one rank left. Its error has been judged before, and each close that follows is judged too |
 | `test_between_restarts.py` became tests in `test_between.py` | Stricter. Its three seeds were expected to fail, and must now pass, with a fourth. They draw their numbers in the same order |
 | `test_rebuilt_records.py` | Stricter: one more assertion |
 | `sickness.relaunch`, `mutations.py`, `test_room.py`, and the new words for stamps and marks | The same demands. Each patch raises if its target is missing |
+
+These were changed later.
+
+| Change | Verdict |
+| --- | --- |
+| `test_rounding_between_kinds.py`, the polygon with other corners in `test_masks.py`, and the boxes in `test_exact_geometry.py` | **Weaker, on purpose.** They demanded that rounding leave no slivers between unlike grids, which are now [taken as given](single-precision-edges.md). The manual states that limit. The first had also lost its comparison of values, which is back |
+| `test_single_precision.py` | Weaker at a regional grid's rim, for the same reason, and 1e-12 for 1e-13 in one total. Inside the rim it is stricter, and now checks a merge's integral |
+| `test_single_precision_seam.py` | As strict. It compares fractions, where the joining of edges now shows |
+| `test_weights_of_0_5_0.py` | The same assertions, but a patch now makes the merges' weights change. A new test shows that they stay without it |
+| `test_one_that_waits_for_a_backlog...` | As strict. It relied on its seed never to redeem a receipt, and now says so |
+| The waits in two tests of edits | As strict. No assertion changed |
+| `variety._require_answers` | Another reader agreed. It excuses only gets past the end, whose `EndOfStream` is still checked |
 
 The known issues' expected failures were not strict, since three were races against a wait of some seconds. Those waits
 now last until the bug shows, and all are strict. Four entries had no test, and now have one. The failures on 1,000
