@@ -96,6 +96,7 @@ describes today's system.
 - [Bilinear, nearest and second order on any grid](regridding-methods.md)
 - [Patch recovery, and rivers](patch-and-rivers.md)
 - [Integrals over a whole grid: `conserve` and `budget`](global-integrals.md)
+- [What `patch`, `conserve`, `spread` and `between` cost](cost-of-the-methods.md)
 - [What a field is](what-a-field-is.md)
 
 ## The run file and its edits
