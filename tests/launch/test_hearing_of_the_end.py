@@ -179,6 +179,27 @@ def test_a_machine_whose_broker_is_away_as_the_run_finishes_exits_with_0(held):
     assert late.wait() == 0, late.output
 
 
+def test_the_seeds_of_a_finished_run_stay_for_a_machine_that_is_silent(start_run):
+    etcd_or_skip()
+    run, seeds = (
+        start_run(coupled(True, ranks=1).replace('"60s"', '"600s"'), up=False),
+        free_seeds(),
+    )
+    (run.path / "hold-ocean-6").touch()
+    machines = [start_machine(run, seeds, *m) for m in enumerate(["0/4", "1/4", "3/4", "2/4"])]
+    wait_until((run.path / "ocean.0.held").exists)
+    status = partial(admin.status, first := RunFolder(run.path / "disk0"), PATIENCE)
+    wait_until(lambda: {b.name for b in status().brokers if not b.unfinished} == {"m0", "m3"})
+    machines[3].pause()
+    (silent := psutil.Process(RunFolder(run.path / "disk3").card("m3").pid)).suspend()
+    (run.path / "hold-ocean-6").unlink()
+    logs = list(run.path.glob("disk*/logs/m?.log"))
+    wait_until(lambda: any("waits to tell machine m3" in log.read_text() for log in logs))
+    assert admin.await_end(first, seeds.split(",")[0], 1, PATIENCE).finished
+    silent.resume(), machines[3].resume()
+    results(machines)
+
+
 def test_after_down_a_machine_ends_its_rank_that_hangs(held):
     run, _, machines = held
     cli("down", "--dir", run.path / "disk0")

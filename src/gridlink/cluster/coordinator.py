@@ -674,7 +674,7 @@ class Coordinator:
     def _finish_stopping(self) -> None:
         self._stopping.finish()
         self._tell_of_end()
-        if not self._stopping.over:
+        if not self._stopping.over or self._stopping.lingers():
             return
         deferred, self._deferred = self._deferred, []
         for broker, request in deferred:

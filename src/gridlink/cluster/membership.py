@@ -107,6 +107,8 @@ class Membership:
         self._silent_since: dict[int, int] = {}
         self._losses: deque[int] = deque()
         """The recent ticks at which brokers fell silent or left."""
+        self.dropped_out: set[int] = set()
+        """The absent lives whose connections were closed, and did not time out."""
         self.hung_up: set[int] = set()
         """The lives whose connections to this coordinator have ended."""
         self.shunned: set[int] = set()
@@ -152,6 +154,7 @@ class Membership:
         broker = Broker(card.holder, peer, enlist.disks, enlist.health, self.ticks)
         self.by_peer[peer] = self.by_name[card.name] = broker
         self._unreachable.discard(card.life)
+        self.dropped_out.discard(card.life)
         self.begin_silence(card.life)
         self.changed = True
         return broker
@@ -201,6 +204,8 @@ class Membership:
             del self.by_name[broker.holder.name]
             self._missed.add(broker.holder.life)
             self.hung_up.add(broker.holder.life)
+            if not peer.silent_for:
+                self.dropped_out.add(broker.holder.life)
             if not broker.silent:
                 self._lose(broker)
             self.changed = True

@@ -7,6 +7,7 @@ failover. Only after that do they stop, and write the little that has come since
 A copy counts only if a broker reports it in this stop. What an earlier job saved may be gone.
 """
 
+import logging
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
@@ -17,8 +18,11 @@ from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
+from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.records import NEVER, Holder, LogIndex, Placement
 from gridlink.wire.report import Failure
+
+log = logging.getLogger(__name__)
 
 _MOVE_TICKS = 150
 """How long a stop waits for shards to get two sound holders."""
@@ -65,7 +69,7 @@ class Stopping:
         """The lives that have been seen to vote. One slow answer of etcd's takes no record away."""
         self.untold: set[str] = set()
         """The shards whose replays cannot be compared, which the next job will let pass."""
-        self.over = self._lost = False
+        self.over = self._lost = self._has_lingered = False
         self.failure: Failure | None = None
 
     def begin(self, request: m.Stop, machine: str) -> None:
@@ -171,11 +175,33 @@ class Stopping:
         began = self._last_chance - _LAST_CHANCE_TICKS
         if not run.finished or run.saved_in == run.generation:
             return False
-        return brokers.ticks < began + _RETURN_TICKS and any(
-            record.card.share and record.generation == run.generation and brokers.missing(name)
-            for name, record in brokers.known.items()
-            if not record.draining
-        )
+        return brokers.ticks < began + _RETURN_TICKS and bool(self._absent_shares())
+
+    def lingers(self) -> bool:
+        """Whether the brokers of a finished run stay for a machine that may only be cut off.
+
+        Nobody else could tell it how the run ended. The steps are saved before this wait.
+        """
+        brokers, lost = self._brokers, self._view.spec.lost
+        if not self._view.run.finished or (brokers.ticks - self._last_chance) * TICK >= lost:
+            return False
+        silent = [
+            card.machine
+            for card in self._absent_shares()
+            if card.life not in brokers.dropped_out and brokers.silence(card.life) < lost
+        ]
+        if silent and not self._has_lingered:
+            log.warning("the run has finished, and waits to tell machine %s so", silent[0])
+            self._has_lingered = True
+        return bool(silent)
+
+    def _absent_shares(self) -> list[BrokerInfo]:
+        return [
+            record.card
+            for name, record in self._brokers.known.items()
+            if record.card.share and record.generation == self._view.run.generation
+            if self._brokers.missing(name) and not record.draining
+        ]
 
     def _voteless(self) -> list[str]:
         live = self._brokers.live()
