@@ -11,7 +11,7 @@ import pytest
 from gridlink.client import admin
 from gridlink.launch.local import is_alive
 from gridlink.wire.folder import RunFolder
-from tests.harness import PATIENCE, cli, gridlink_command, wait_until
+from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
 from tests.launch.runs import EVERY_STEP, MODEL, STEPS, coupled, free_seeds, reads, start_machine
 from tests.launch.test_run import held_at, supervise
 from tests.visible_writes import VISIBLE_WRITES
@@ -129,6 +129,41 @@ def test_a_job_fails_if_all_brokers_die_between_its_closes_and_its_last_exit(lin
     (run.path / "viewer.held").unlink()
     assert all(each.wait() == 1 for each in launchers)
     assert any("all the brokers stopped at once" in each.output for each in launchers)
+
+
+@pytest.mark.parametrize("recover", ["alone", "together"])
+@pytest.mark.parametrize("viewer", ["has closed", "still reads"])
+@pytest.mark.parametrize("how", ["run", "share"])
+def test_a_finished_model_with_checkpoints_puts_again_after_all_brokers_die(
+    lingering, how, viewer, recover
+):
+    run, seeds = lingering, free_seeds()
+    text = run.file.read_text().replace('"8s"', f'"60s"\nstorage.recover = "{recover}"')
+    takers = 2 if recover == "together" else 1
+    run.file.write_text(text.replace("ranks =", "checkpoint_every = 4\nranks =", takers))
+    if viewer == "still reads":
+        (run.path / "hold-viewer-6").touch()
+    if how == "run":
+        folder, launchers = run.folder, [supervise(run, "--simulate-machines")]
+    else:
+        folder = RunFolder(run.path / "disk0")
+        launchers = [start_machine(run, seeds, index, f"{index}/4") for index in range(4)]
+    only_the_viewer_is_left(run)
+    brokers = admin.status(folder, PATIENCE).brokers
+    for done in run.path.glob("*.done"):
+        done.unlink()
+    for blow, broker in product((signal.SIGSTOP, signal.SIGKILL), brokers):
+        os.kill(broker.pid, blow)
+    (run.path / "hold-viewer-6").unlink(missing_ok=True)
+
+    def has_ended():
+        (run.path / "viewer.held").unlink(missing_ok=True)
+        return not any(each.alive for each in launchers)
+
+    wait_until(has_ended)
+    results(launchers)
+    assert len(list(run.path.glob("*.done"))) == 3
+    assert sorted(set(reads(run, "viewer"))) == EVERY_STEP
 
 
 def test_no_machine_exits_with_0_if_the_last_steps_cannot_be_saved(lingering, tmp_path):

@@ -140,6 +140,10 @@ class Launcher(ABC):
         """The components whose tasks here must start again, since others have."""
         return []
 
+    def recall_after_power_cut(self) -> list[str]:
+        """Have other launchers restart what has not begun again since. Gives those components."""
+        return []
+
     def rewind(self, needed: bool) -> int:
         """Go back to the latest cut if `needed`, unless another launcher just has. Gives the
         cut."""

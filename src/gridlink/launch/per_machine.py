@@ -260,6 +260,18 @@ class PerMachineLauncher(Launcher):
         self._restarts |= risen
         return list(risen)
 
+    def recall_after_power_cut(self) -> list[str]:
+        """A machine whose ranks had finished sees no crash."""
+        view = admin.browse(self.folder, self.run.lost, COMMON)
+        ended = [
+            name
+            for name, spec in self.run.components.items()
+            if spec.command and spec.can_restart and not view.components[name].supervised(view.run)
+        ]
+        for name in ended:
+            self.announce_restart(name, whole=True)
+        return ended
+
     def rewind(self, needed: bool) -> int:
         if needed:
             admin.rewind(self.folder, None, self._restarts.get(REWINDS))

@@ -17,7 +17,7 @@ from gridlink.cluster.rewinding import time_text
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
 from gridlink.config.times.periods import Interval
-from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
+from gridlink.errors import ConfigError, DataLost, GridlinkError, PeerLost, RunStopped, Timeout
 from gridlink.launch import locks, stop_note
 from gridlink.launch.crash_report import (
     Crash,
@@ -144,6 +144,8 @@ class _Supervisor:
         """Those that gave 0. They have finished once the coordinator has heard so."""
         self._false_ends = FalseEnds(launcher.run)
         self._patience = max(launcher.run.lost, _LEAST_PATIENCE)
+        self._power_cut = False
+        """Whether it has heard of one, and has yet to restart the tasks that had finished."""
         self._signal = 0
         self._starting = True
 
@@ -246,7 +248,7 @@ class _Supervisor:
             self._learn_end()
             self._start(self._tasks)
         is_gated = launcher.starts_all
-        while self._has_work() or not launcher.is_over():
+        while self._has_work() or not self._is_over():
             self._sleep()
             if reason := launcher.folder.displacement():
                 raise RunStopped(reason)
@@ -258,11 +260,29 @@ class _Supervisor:
                 log.warning("The job begins again, to widen a stand-in's mask.")
                 raise _Leaving(AGAIN)
             self._recover(crashes)
-            self._confirm_exits()
+            with self._noting_power_cut():
+                self._confirm_exits()
             launcher.watch()
             is_gated = is_gated and self._open_for_joined()
         if reason := launcher.folder.displacement():
             raise RunStopped(reason)
+
+    def _is_over(self) -> bool:
+        with self._noting_power_cut():
+            return not self._power_cut and self._launcher.is_over()
+        return False
+
+    @contextmanager
+    def _noting_power_cut(self) -> Iterator[None]:
+        """The coordinator accepts no exit from before one, so all tasks must be able to repeat."""
+        try:
+            yield
+        except DataLost as error:
+            launched = (spec for spec in self._launcher.run.components.values() if spec.command)
+            if POWER_CUT.text not in str(error) or not all(spec.can_restart for spec in launched):
+                raise
+            log.warning("All the brokers stopped at once. Ranks that had finished start again.")
+            self._power_cut = True
 
     def _learn_end(self) -> None:
         folder, alone = self._launcher.folder, self._launcher.starts_all
@@ -460,10 +480,14 @@ class _Supervisor:
             what = "it" if len(group) == 1 else f"all of {crash.task.component}"
             tries = self._tries.counts[crash.task]
             log.warning("%s. Restarting %s (%d of %d).", crash, what, tries, self._restarts)
-        if any(POWER_CUT.text in crash.words for crash in crashes):  # Their last puts may be gone.
-            for task in (task for task in self._tasks if task.finished or task in self._exited):
-                restarting |= dict.fromkeys([] if task in restarting else self._restart_group(task))
-        for component in {task.component for task in restarting}:
+        recalled: list[str] = []
+        if self._power_cut or any(POWER_CUT.text in crash.words for crash in crashes):
+            self._power_cut, recalled = False, self._ask(self._launcher.recall_after_power_cut)
+            for task in self._tasks:  # The last puts of those that had finished may be gone.
+                if task.finished or task in self._exited or task.component in recalled:
+                    group = [] if task in restarting else self._restart_group(task)
+                    restarting |= dict.fromkeys(group)
+        for component in {task.component for task in restarting}.difference(recalled):
             self._announce_restart(component)
         for component in self._launcher.restarted_elsewhere():
             log.warning("Restarting %s, whose ranks on another machine start again.", component)
