@@ -44,6 +44,7 @@ class Loss:
     step: int
     stall_s: float = 0.0
     """The longest exchange from this loss until the next."""
+    longest_put_s: float = 0.0
     overhead_s: float = 0.0
     """All that those steps took beyond their compute time."""
     two_copies_s: float | None = None
@@ -128,6 +129,7 @@ def measure(fault: str, options: argparse.Namespace, directory: Path) -> tuple[f
         took = float(finished[end - 1] - finished[loss.step - 1])
         loss.overhead_s = round(took - (end - loss.step) * scenario.step_seconds, 3)
         loss.stall_s = round(float(seconds[loss.step : end].max()), 3)
+        loss.longest_put_s = round(float(records["put"][:, loss.step : end].max()), 3)
     return usual, saboteur.losses
 
 
@@ -150,7 +152,7 @@ def main() -> None:
         for which, loss in zip((fault, "then its partner"), losses, strict=True):
             print(
                 f"{which:<19} stall {loss.stall_s:.2f} s (a usual exchange: {usual:.3f} s), "
-                f"two copies after {loss.two_copies_s} s, "
+                f"longest put {loss.longest_put_s:.2f} s, two copies after {loss.two_copies_s} s, "
                 f"overhead {loss.overhead_s:.2f} s over the next steps",
                 flush=True,
             )

@@ -26,10 +26,10 @@ CHAOS = [
     "--bulky --behind 1 --hasty --durability disk --tls --fortran ice viewer",
 ]
 STORIES = [
-    "ambushes equal_pieces merges_under_faults backlogs",
+    "ambushes equal_pieces merges_under_faults backlogs memory_limit",
     "lost_notes untold_checkpoint disk_use limits_and_threads stuck_disk interrupts absent_holders",
 ]
-LOSSES = "slurm_losses lost_shares"
+LOSSES = "slurm_losses lost_shares voters rebuilt_records"
 
 
 def commands(seed, seconds):
