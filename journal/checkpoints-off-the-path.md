@@ -15,6 +15,15 @@ overloaded host. A log of the syncs showed that each writer needs two, and that 
 The call itself still waits for three: one on the holders, and two in SQLite. The step gains from hiding other ranks' digests behind
 them. A job's first checkpoint adds 6 to 8, since it makes the shard's file, and no write has been timed yet.
 
+So the aim of under three is met by the default's step, and missed by the call. Under `recover = "together"` there are no digests to
+hide, and the step misses it too. One run each, on an overloaded host:
+
+| | The call: fastest rank | Slowest rank | Added to the step | A job's first call, slowest rank |
+| --- | --- | --- | --- | --- |
+| `alone` | 1.1 | 3.3 | 2.3 | 8.2 |
+| `together` | 1.0 | 3.3 | 3.3 | 9.2 |
+| `together`, with `wait=False` | 0 | 0.2 at most | 0.09 | 0.02 |
+
 The vouching record tells rot from a torn write. For a checkpoint the coordinator does that already: it does not use a disk that lacks a
 complete checkpoint. Shards whose puts are synced keep the record.
 
@@ -24,6 +33,8 @@ Considered, and not built:
 
 - **Only a shard's last rank waits for the disks.** The others would return with nothing on disk, against the manual.
 - **Answer before SQLite's index is synced.** That saves one, but a shared file system that drops the page would undo a complete checkpoint.
+- **Sync SQLite's log and its index at once.** The commit would be published before either. If the log's sync then failed, the index
+  would name pages that the log lacks, where today the commit is rolled back.
 - **Write the records and the shards at once.** A checkpoint would need a state between begun and complete, and recovery for it.
 
 ## Without waiting

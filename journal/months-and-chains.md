@@ -61,3 +61,20 @@ row come in about 40% of centuries, and three in 1%. So the limit is three. Mach
 - `CHAIN_MONTHS=36 pytest tests/launch/test_slurm_months.py` runs 36 Gregorian jobs on Slurm, with a yearly ice sheet, 20
   killed ranks and a lost node. With and without `together`, all 324 restart files and the archive's 36 monthly means had the bits
   of an unbroken run.
+
+## In combination
+
+About 180 random chains mixed calendars, lags, reductions, merges, `between` and an archiver with edits, rewinds,
+branches, crashes and power cuts. Some began under 0.5.0. Each put set a column of its own, so a frame showed which puts
+it held, of which history, and with what weight. They found no wrong value, but these faults:
+
+| Fault | Cause |
+| --- | --- |
+| With `run.begin` between two puts of a yearly output, no put or checkpoint succeeded | The stream began at `begin`, which only a fixed period must divide |
+| Once that was mended, such an output lost the cuts before its first put, if it was read with `between` | Its copy was made for a cut before the run's beginning, and so was empty |
+| After an edit, a new input skipped its first reads, and a new field was absent, for up to a period of another output | A put that was made ahead counted as its model's time |
+| After `--remask`, repeating the put that was made ahead ended the job with `ReplayMismatch` | Only a rewind let it differ |
+| Daily reads between monthly puts could have no lag, which a two-way coupling needs | A needless refusal: the brokers' reads of such an input are monthly |
+
+One case stays. If a consumer without checkpoints reads a retimed sum, and the edit is then undone, its next window may
+share puts with that one, as `frame.window` shows. A total cannot be taken apart, and the other choice is a gap.

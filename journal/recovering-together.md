@@ -56,3 +56,6 @@ With the shared file system frozen for 70 s, five Slurm nodes made 641 steps, wh
 waited all 70 s, and then succeeded.
 
 Single runs on a busy host. Two models that checkpoint every 24 of 49 steps write 0.48 bytes for each byte put, from 2.54.
+
+Two models that exchange 0.13 MB hourly for 60 days filled at most 21, 12 and 8 MB of the brokers' disks, with checkpoints
+2, 10 and 60 days apart. Recovering alone, they filled 45 MB at 2 days, and 439 MB at 30.
