@@ -8,7 +8,11 @@ from tests.cluster.test_etcd_member import seeds, unstarted  # noqa: F401
 def test_it_is_given_longer_until_it_serves(seeds, tmp_path, monkeypatch):  # noqa: F811
     seeds.kill(0)
     slow = tmp_path / "etcd"
-    slow.write_text(f'#!/bin/sh\n/bin/sleep {LEFT_OUT_LIMIT + 4}\nexec {etcd_or_skip()} "$@"\n')
+    # The first never serves: a late answer from the others would begin its time anew.
+    slow.write_text(
+        f'#!/bin/sh\n/bin/mkdir "{tmp_path}/tried" 2>/dev/null && exec /bin/sleep 3600\n'
+        f'/bin/sleep {LEFT_OUT_LIMIT + 4}\nexec {etcd_or_skip()} "$@"\n'
+    )
     slow.chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path))
     seeds.start(0)
