@@ -28,7 +28,8 @@ all. Under `recover = "together"`, every job would end past its cut.
 
 So such an output is `ahead`: its cuts and the run's end fall one period later (`OutputSpec.boundary`). A producer that
 puts after its checkpoint repeats that put, and the first bytes stand. The rule holds for `"hold"` and for lagged readers
-too, which do not need it, so that one producer's loop suits every reader.
+too, which do not need it, so that one producer's loop suits every reader. At first a cut did not wait for that put, which
+[was a bug](bugs/between-put-ahead-of-a-cut.md).
 
 ## Edits
 

@@ -254,6 +254,12 @@ CASES = [
     flaw("between", "put_before_position", RELEASED, "CUT=5 SYNCED=false"),
     flaw("between", "past_by_puts", RELEASED),
     flaw("between", "release_by_ask", RELEASED, "PERIOD=1"),
+    # Rule 28
+    Case("ahead", "ahead", "BY_ITSELF=true"),
+    Case("ahead", "ahead_by_command", "BY_ITSELF=false"),
+    flaw("ahead", "checkpoint_first", REFUSED),
+    flaw("ahead", "keeps_half", TWO_VERSIONS, "BY_ITSELF=false"),
+    flaw("ahead", "forgets_used", TWO_VERSIONS, "BY_ITSELF=false"),
     # Rule 26
     Case("backlog", "backlog", "BROKERS=4 STEPS=2"),
     Case("backlog", "longer_backlog", "BROKERS=3 STEPS=3"),

@@ -29,6 +29,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [An interrupt passed for a malformed message](an-interrupt-passed-for-a-malformed-message.md)
 - [Under `run.end`, the archiver left out its last day in silence](archive-last-day-under-run-end.md)
 - [An archiver whose ranks shared no folder waited for ever](archiver-without-a-shared-folder.md)
+- [A rewind kept half of the put ahead of its cut, or lacked it](between-put-ahead-of-a-cut.md)
 - [Restarts of a reader between puts](between-restarts-under-harsh-faults.md)
 - [A half-made read gets both weights if no shard has a plan](changeover-04-no-stored-plan.md)
 - [A map that is now refused cannot be mended without a shared folder](changeover-08-refused-map-without-a-shared-folder.md)

@@ -117,6 +117,24 @@ def test_the_ranks_and_other_fields_may_be_edited_and_then_rewound(experiment, h
     check(experiment.job(), cut, 2 * DAY, lambda t: value(t, t >= cut + 6 * HOUR))
 
 
+@pytest.mark.parametrize("together", [False, True])
+@pytest.mark.parametrize("hours", [18, 20])
+def test_a_lagged_reader_leaves_a_seldom_put_output_its_ordinary_cuts(experiment, together, hours):
+    if together:
+        experiment.edit(*TOGETHER)
+    experiment.edit(" early", "")
+    experiment.edit('"2h"', '"2h"\nlag = "6h"')
+    experiment.edit('"1d"', '"2h"')
+    experiment.edit('"24h"', '"2h"')
+    cut, lag = hours * HOUR, 6 * HOUR
+    check(experiment.job("--for", f"{hours}h", status=75), lag, cut, lag=lag)
+    experiment.edit("ranks = 1", "ranks = 3")
+    experiment.edit("ranks = 2", "ranks = 1")
+    check(experiment.job("--for", "8h", status=75), cut, cut + 8 * HOUR, lag=lag)
+    experiment.rewind(cut)
+    check(experiment.job(), cut, 2 * DAY, lambda t: value(t, t >= cut), lag=lag)
+
+
 def test_edits_of_the_input_or_its_outputs_times_are_refused(experiment):
     experiment.job("--for", "1d", status=75)
     for old, new, reason in [
@@ -161,6 +179,17 @@ def test_a_stand_in_puts_at_the_end_and_a_recording_replays(experiment):
     check(experiment.job(), DAY, 2 * DAY)
     replay = "replay", "recording", "--", "env", "GRIDLINK_COMPONENT=sea", *shlex.split(MODEL)
     check(experiment.command(*replay, "alone"), 0, 2 * DAY)
+
+
+@pytest.mark.parametrize("hours", [2, 8])
+def test_a_stand_ins_checkpoints_are_cuts_when_the_run_recovers_together(experiment, hours):
+    write_puts(experiment.path / "air.nc", PUTS[:9])
+    experiment.edit(*TOGETHER)
+    experiment.edit(f"{MODEL} early", "gridlink stand-in air air.nc")
+    experiment.edit('"1d"', f'"{hours}h"')
+    experiment.edit('"24h"', '"8h"')
+    check(experiment.job("--for", "8h", status=75), 0, 8 * HOUR)
+    check(experiment.job(), 8 * HOUR, 2 * DAY)
 
 
 def test_an_initial_file_answers_the_gets_before_a_lag_has_passed(experiment):

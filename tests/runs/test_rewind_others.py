@@ -1,5 +1,7 @@
 """Who else goes back: the stand-in, a recorder, and machines that share no folder."""
 
+from types import SimpleNamespace
+
 import netCDF4
 import numpy as np
 import pytest
@@ -160,4 +162,5 @@ def test_a_rank_that_nobody_reads_may_run_far_ahead_and_the_cuts_are_kept(story,
 def test_a_gap_counts_if_its_rank_is_read_or_may_be():
     schedule = ShardSchedule(False, {"b0": SendTable({0: [1]}, [], {})}, {}, 0)
     gaps = {(20, "air.sea", 0), (40, "air.sea", 1), (60, "unplanned.sea", 0)}
-    assert cuts_with(gaps, lambda key: [schedule] * (key == "air.sea")) == {40, 60}
+    view = SimpleNamespace(couplings={})
+    assert cuts_with(view, gaps, lambda key: [schedule] * (key == "air.sea")) == {40, 60}

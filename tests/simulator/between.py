@@ -6,7 +6,8 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
-from gridlink.config.coupling import as_got
+from gridlink.config.coupling import as_got, couplings
+from gridlink.config.cuts import puts_ahead
 from gridlink.config.spec import ReadField
 from tests.simulator.clock import Breach
 from tests.simulator.nemesis import Nemesis, scenario_of
@@ -26,7 +27,7 @@ from tests.simulator.world import World
 RULES = "linear", "hold", "next"
 
 
-def simulate(seed, trace=None, harsh=False, dense=False):
+def simulate(seed, trace=None, harsh=False, dense=False, in_time=False):
     """Raises on any breach, and returns the world. With odd seeds, the models recover together."""
     scenario, random = scenario_of(seed, harsh), Random(f"between {seed}")
     scenario = with_density(scenario, random) if dense else scenario
@@ -39,7 +40,20 @@ def simulate(seed, trace=None, harsh=False, dense=False):
     scenario = seldom_put(scenario, random.choice([2, 3, 4]), reading)
     scenario.holes, scenario.guest = random.choice([0, 0.3]), None
     nemesis = Crasher if seed % 2 else Nemesis
-    return world_of(scenario, seed, trace).play(lambda world: nemesis(world).run(harsh))
+    world = (putting_in_time if in_time else world_of)(scenario, seed, trace)
+    return world.play(lambda world: nemesis(world).run(harsh))
+
+
+def putting_in_time(scenario, seed, trace=None):
+    """The ocean makes each put when it is due, and so after its checkpoint."""
+    specs = scenario.run.components
+    ocean, wired = specs["ocean"], couplings(specs).values()
+    output = replace(ocean.outputs[OUTPUT], ahead=any(puts_ahead(each, ocean) for each in wired))
+    every = max(ocean.checkpoint_every, output.every * output.ahead)
+    specs["ocean"] = replace(ocean, outputs={OUTPUT: output}, checkpoint_every=every)
+    world = world_of(scenario, seed, trace)
+    world._model = _TimelyModel
+    return world
 
 
 def world_of(scenario, seed, trace=None):
@@ -151,7 +165,8 @@ class _Model(Rank):
 class _Historian(_Referee, Historian):
     def piece(self, rewinds, name, rank, time):
         """The ocean's first put at or after a cut outlasts a rewind to it."""
-        return name, rank, time, history_of(time, [cut and cut + self.period for cut in rewinds])
+        boundary = self.specs["ocean"].outputs[OUTPUT].boundary
+        return name, rank, time, history_of(time, [*map(boundary, rewinds)])
 
     def standing(self):
         return {piece for piece in super().standing() if piece[0] != "ocean"}
@@ -182,3 +197,17 @@ class _InexactModel(Inexact):
         if is_new:
             self._referee.has_put(piece, self._variant)
         self._world.happened(self, "put", time)
+
+
+class _TimelyModel(_InexactModel):
+    def _put(self, time):
+        if self.key[0] != "ocean":
+            return super()._put(time)
+        if not time % self._referee.period:
+            self._put_ahead(time, is_new=time >= self._call(self.link.next_time, OUTPUT))
+
+    def _step_through(self):
+        super()._step_through()
+        if self.key[0] == "ocean" and self._spec.outputs[OUTPUT].ahead:
+            steps = self._world.scenario.steps
+            self._put(steps + -steps % self._referee.period)

@@ -10,7 +10,7 @@ from tests.simulator import between, faults
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import Scenario, component
 from tests.simulator.scripting import AIR, OCEAN, after, holding
-from tests.simulator.together import recovering_together
+from tests.simulator.together import crash_model, recovering_together
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -68,3 +68,25 @@ def test_a_reader_that_dies_waiting_for_the_put_after_its_cut_s_is_rewound(rule,
 
     scenario = recovering_together(one_reader([rule], 6, durability), Random(0))
     between.world_of(scenario, 0).play(story)
+
+
+@pytest.mark.parametrize("seed", range(1, 32, 2))
+def test_models_recover_together_though_a_put_comes_after_its_checkpoint(seed):
+    between.simulate(seed, in_time=True)
+
+
+@pytest.mark.parametrize("rule", between.RULES)
+@pytest.mark.parametrize("power_cut", [False, True])
+@pytest.mark.parametrize(("call", "time", "cut"), [("checkpoint", 6, 0), ("put", 8, 6)])
+def test_a_cut_counts_only_with_the_put_ahead_of_it(rule, power_cut, call, time, cut):
+    def story(world):
+        world.start()
+        after(world, OCEAN, call, time, pause=True)
+        sleep(1)
+        assert world.records("").last_cut() == cut
+        faults.power_cut(world, 1) if power_cut else crash_model(world, OCEAN)
+        world.finish()
+        assert world.records("run").run.rewinds == (cut,)
+
+    scenario = recovering_together(one_reader([rule], 6, "memory"), Random(0))
+    between.putting_in_time(scenario, 0).play(story)

@@ -124,10 +124,16 @@ def _serve(link: Link, data: ForcingData) -> None:
     spec, ended = link.spec, set()
     reads = {name: coupling.input for name, coupling in link.couplings.items()}
 
-    def calls(kind: int, name: str, first: int, every: Period) -> Iterator[tuple[int, int, str]]:
+    def calls(
+        kind: int, name: str, first: int, every: Period
+    ) -> Iterator[tuple[int, int, str, int]]:
         end = spec.outputs[name].boundary(link.run.end) if kind == _PUT else link.run.end
         stop = min(end or data.last + 1, data.last + 1)
-        return ((t, kind, name) for t in due_times(every, first, stop))
+        is_ahead = kind == _PUT and spec.outputs[name].ahead and link.run.rewinds_by_itself
+        for t in due_times(every, first, stop):
+            # Only the last checkpoint before such a put can be deferred for it.
+            is_early = is_ahead and spec.checkpoint_every and t - every + spec.checkpoint_every < t
+            yield t - every if is_early else t, kind, name, t
 
     def begins(kind: int, name: str) -> int:
         return max(link.next_time(name), link.couplings[name].first if kind == _GET else 0)
@@ -140,8 +146,8 @@ def _serve(link: Link, data: ForcingData) -> None:
     if every := spec.checkpoint_every:
         streams.append(calls(_CHECKPOINT, "", link.restart_time + 1, every))
         if 0 < link.run.end <= data.last + 1 and not link.run.end % every:
-            streams.append(iter([(link.run.end, _CHECKPOINT, "")]))
-    for t, kind, name in heapq.merge(*streams):
+            streams.append(iter([(link.run.end, _CHECKPOINT, "", link.run.end)]))
+    for _, kind, name, t in heapq.merge(*streams):
         if kind == _CHECKPOINT:
             link.checkpoint(t)
         elif kind == _PUT:

@@ -249,7 +249,7 @@ def rewind(
         consumer = before.couplings[key].consumer
         return list(_as_schedules(_inspect(folder, before, consumer, "schedule", key, timeout)))
 
-    cut = choose_cut(before, wanted, cuts_with(gaps, schedules))
+    cut = choose_cut(before, wanted, cuts_with(before, gaps, schedules))
     latest = before.last_cut() if wanted is None else None
     _ask(folder, m.Rewind(1, cut, before.run.history, latest), timeout)
     after = browse(folder, timeout)

@@ -13,18 +13,29 @@ from gridlink.plan.schedule import ShardSchedule
 
 Gap = tuple[int, str, int]
 """A cut, a coupling, and a producer rank that has not kept that coupling's steps for the cut."""
+AHEAD = "/ahead"
+"""After a gap's coupling: the rank lacks only its put `ahead` of the cut, which none has used."""
 
 
-def cuts_with(gaps: Collection[Gap], schedules: Callable[[str], list[ShardSchedule]]) -> set[int]:
+def cuts_with(
+    view: ClusterMetadata, gaps: Collection[Gap], schedules: Callable[[str], list[ShardSchedule]]
+) -> set[int]:
     """Nothing holds back a rank that nobody reads, so it may have gaps. They do no harm.
+    Nor does a put ahead that no rank has made. If only some have, a rewind would keep half a step.
 
     `schedules` gives a coupling's, or none unless each of its consumer's shards has one.
     """
     found = set[int]()
     for key in {key for _, key, _ in gaps}:
-        known = schedules(key)
+        known = schedules(name := key.removesuffix(AHEAD))
         needed = needed_ranks(known)
-        found |= {cut for cut, each, rank in gaps if each == key and (rank in needed or not known)}
+        if not known and name in view.couplings:
+            needed = {*range(view.specs[view.couplings[name].producer].ranks)}
+        for cut in {cut for cut, each, _ in gaps if each == key}:
+            ranks = {rank for *gap, rank in gaps if gap == [cut, key]}
+            is_unmade = key.endswith(AHEAD) and needed <= ranks
+            if not is_unmade and (ranks & needed or not known):
+                found.add(cut)
     return found
 
 

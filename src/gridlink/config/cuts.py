@@ -38,6 +38,17 @@ def ending_at(run: RunSpec, end: int) -> RunSpec:
     return replace(run, components=components, end=end)
 
 
+def puts_ahead(coupling: Coupling, producer: ComponentSpec) -> bool:
+    """Whether its output's first put at or after a cut belongs to the stretch before it.
+
+    It must if the reader uses that put early. It does for any other reader between puts too, so
+    that one loop suits them all, unless the producer would have to defer several checkpoints.
+    """
+    is_seldom = 0 < longest(producer.checkpoint_every) < longest(coupling.output.every)
+    is_used = coupling.looks_ahead and not coupling.input.lag
+    return bool(coupling.input.read_every) and (is_used or not is_seldom)
+
+
 def require_cuts(tables: Mapping[str, Table], components: Mapping[str, ComponentSpec]) -> None:
     intervals = {
         n: spec.checkpoint_every for n, spec in components.items() if spec.checkpoint_every

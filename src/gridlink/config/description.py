@@ -20,7 +20,7 @@ def describe(run: RunSpec) -> str:
     ]
     for name in run.components:
         lines.extend(_component(run, name))
-    if any(component.replay in ("rewind", "together") for component in run.components.values()):
+    if run.rewinds_by_itself:
         setting = 'recover = "together"' if run.recovers_together else 'replay = "rewind"'
         lines.append(
             f"With {setting}, every component restarts at the last checkpoint that all "

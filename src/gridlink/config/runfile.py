@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from gridlink.config import extent, quantities
 from gridlink.config.coupling import couplings
-from gridlink.config.cuts import own_program, require_cuts, with_recovery
+from gridlink.config.cuts import own_program, puts_ahead, require_cuts, with_recovery
 from gridlink.config.cycles import find_cycle
 from gridlink.config.document import MAX_BYTES, Document, Table, as_name, as_text
 from gridlink.config.fields import MAX_FIELDS
@@ -152,7 +152,7 @@ def _components(
         if read > MAX_READ_FIELDS:
             table.fail("inputs", f"the run reads more than {MAX_READ_FIELDS:,} fields in all.")
     for each in couplings(components).values():
-        if each.input.read_every:
+        if puts_ahead(each, components[each.producer]):
             components[each.producer].outputs[each.input.output] = replace(each.output, ahead=True)
     _require_room(root, components)
     components = with_recovery(root.table("storage"), tables, components)

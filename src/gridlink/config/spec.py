@@ -80,7 +80,7 @@ class OutputSpec(Struct, frozen=True, kw_only=True, omit_defaults=True):
     end: Duration = 0
     """The run's. Puts exist before the end; with 0, there is none."""
     ahead: bool = False
-    """Whether an input reads it between its puts, and so may need a put before that is due."""
+    """Whether an input may need a put before that is due, as `cuts.puts_ahead` decides."""
 
     def boundary(self, time: int) -> int:
         """The puts before this belong to the stretch of the run that ends at that cut or end."""
@@ -312,6 +312,10 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     earlier: tuple[EarlierState, ...] | UnsetType = UNSET
     remasked: Duration | UnsetType = UNSET
     """What `edits` became at the last edit that let masks change."""
+
+    @property
+    def rewinds_by_itself(self) -> bool:
+        return any(spec.replay in ("together", "rewind") for spec in self.components.values())
 
     @property
     def recovers_together(self) -> bool:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from gridlink.broker.state.cursor import Cursor
 from gridlink.broker.state.rank_state import OutputState, RankState, Retention
+from gridlink.cluster.rewinding import AHEAD
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import PENDING, pending_cuts
 from gridlink.config.times.periods import Interval, count_due, next_due, round_up
@@ -52,6 +53,17 @@ def highest_floor(coupling: Coupling, stream: OutputState, period: Interval) -> 
 def at_cut(feed: Retention, coupling: Coupling, cut: int) -> Retention | None:
     """All that the reads after the cut need of the puts before it, if that is to be had."""
     return _before(feed.cuts.get(first_put(coupling, cut), feed), coupling, cut)
+
+
+def gap(member: RankState, coupling: Coupling, cut: int) -> str:
+    """What a producer rank lacks for the cut, as a `Gap` names it, if anything."""
+    stream = member.streams[coupling.input.output]
+    if at_cut(stream.feeds[coupling.key], coupling, cut) is None:
+        return coupling.key
+    if not coupling.output.ahead or member.checkpoint < cut or stream.next >= stream.boundary(cut):
+        return ""
+    is_used = coupling.looks_ahead and coupling.unread_at(cut) > stream.next + coupling.input.lag
+    return coupling.key if is_used and coupling.checkpoint_every else coupling.key + AHEAD
 
 
 def _before(feed: Retention, coupling: Coupling, cut: int) -> Retention | None:

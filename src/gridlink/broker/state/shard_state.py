@@ -393,12 +393,12 @@ class ShardState(Struct):
     def lacking(self, times: Collection[int], consumers: Collection[str]) -> set[Gap]:
         """What one of these consumers could need to go on from a cut, and would not get."""
         return {
-            (cut, coupling.key, rank)
+            (cut, name, rank)
             for coupling in self.couplings.values()
             if coupling.consumer in consumers
-            for rank in self.members.get(coupling.producer, ())
+            for rank, member in self.members.get(coupling.producer, {}).items()
             for cut in times
-            if cuts.at_cut(self.feed(coupling, rank), coupling, cut) is None
+            if (name := cuts.gap(member, coupling, cut))
         }
 
     def feed(self, coupling: Coupling, rank: int) -> Retention:

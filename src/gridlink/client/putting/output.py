@@ -72,7 +72,8 @@ class Output:
         output, start = spec.outputs[name], session.restart_time
         self._spec, self._recovered = spec, joined.recovered
         self._end = output.boundary(output.end) or m.ANY
-        changed_at = start if spec.replay != "exact" or start in session.rewinds else remasked_at
+        rewound_to = min(start, (0, *session.rewinds)[-1])
+        changed_at = start if spec.replay != "exact" else max(rewound_to, remasked_at)
         self._stands_before = output.boundary(changed_at) if output.ahead else 0
         """A put made `ahead` of a cut outlasts a rewind or a new mask, so its replay may differ."""
         self._replayed: Body | None = None

@@ -86,7 +86,7 @@ class StoredRun:
 
     def lacking_cuts(self) -> set[int]:
         """Those from which a consumer could not go on."""
-        return cuts_with(self.gaps(), self.schedules)
+        return cuts_with(self.view, self.gaps(), self.schedules)
 
     def gaps(self) -> set[Gap]:
         """Of the newest copy of each shard. It reads no steps."""
