@@ -20,7 +20,7 @@ finished code. The host had 32 cores, which others shared, at a load of 50 to 60
 
 ## Fresh seeds
 
-They were run with `--harsh --mixed --first 9100000`, at c7ecf728.
+Of 20,000 seeds, with `--harsh --mixed --first 9100000` at c7ecf728, three failed. They took 70 minutes on eight cores.
 
 | Seed | Breach | Cause |
 | --- | --- | --- |
@@ -83,7 +83,7 @@ These were changed later.
 
 | Change | Verdict |
 | --- | --- |
-| `test_rounding_between_kinds.py`, the polygon with other corners in `test_masks.py`, and the boxes in `test_exact_geometry.py` | **Weaker, on purpose.** They demanded that rounding leave no slivers between unlike grids, which are now [taken as given](single-precision-edges.md). The manual states that limit. The first had also lost its comparison of values, which is back |
+| `test_rounding_between_kinds.py`, the polygon with other corners in `test_masks.py`, and the boxes in `test_exact_geometry.py` | **Weaker, on purpose.** They demanded that rounding leave no slivers between unlike grids, which are now [taken as given](single-precision-edges.md). That is still a known issue, with the old demand as its expected failure. The first had also lost its comparison of values, which is back |
 | `test_single_precision.py` | Weaker at a regional grid's rim, for the same reason, and 1e-12 for 1e-13 in one total. Inside the rim it is stricter, and now checks a merge's integral |
 | `test_single_precision_seam.py` | As strict. It compares fractions, where the joining of edges now shows |
 | `test_weights_of_0_5_0.py` | The same assertions, but a patch now makes the merges' weights change. A new test shows that they stay without it |

@@ -61,7 +61,6 @@ def test_a_job_outlives_all_its_brokers_though_one_component_had_finished(start_
     promised(job.wait() == 0, job.output)
 
 
-@open_bug("endings16/03")
 def test_so_does_a_job_of_shares(start_run):
     etcd_or_skip()
     keys = {"puts": True, "checkpoint_every": 10}

@@ -7,7 +7,7 @@ from gridlink import ConfigError, Grid
 from tests.apps import test_archive_of_a_moving_coast as coast
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_arrays_as_meant import curvilinear, run_of
-from tests.known_issues.verdict import outcome, promised
+from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.plan.exchange import couple
 from tests.plan.test_single_precision import KINDS, read
 from tests.runs.test_halo_owners import RUN, edited, exchange
@@ -78,6 +78,15 @@ def test_a_polygon_with_other_corners_takes_just_its_overlap_beyond_a_rounded_ed
         a.put("out", 0, {"t": np.ma.masked_equal([[0.0, 1]], 0)})
         found, edge = b.get("in", 0).fraction("t").ravel(), float(np.float32(0.8))
     promised(np.allclose(found, [1 - 0.8 / edge, 1], 0, 1e-11), found)
+
+
+@open_bug("values15/08")
+def test_a_polygon_takes_nothing_from_beyond_a_rounded_edge_with_other_corners():
+    lon = np.array([0, 0.8, 2])
+    source = KINDS["polygons"](lon, [0, 3], mask=None)
+    target = KINDS["polygons"](lon.astype("f4"), [1, 2], mask=None)
+    found, _ = read(couple(), source, target, np.ma.masked_equal([0.0, 1], 0))
+    promised(found.count() == 1, "it has its neighbour's value")
 
 
 def test_a_fine_polygon_does_not_bear_its_sources_rounding_alone(east=280.11):
