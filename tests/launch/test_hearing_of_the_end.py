@@ -92,6 +92,18 @@ def test_a_spare_that_comes_second_to_a_restarted_broker_stands_by_again(held):
     assert [each.wait() for each in (*machines[:3], spare)] == [0] * 4, spare.output
 
 
+def test_a_spare_that_loses_the_voters_as_it_takes_over_asks_for_a_next_job(held):
+    run, seeds, machines = held
+    spare = start_machine(run, seeds, 4, "spare")
+    wait_until(lambda: "Standing by" in spare.output)
+    (run.path / "disk4.slow-start").touch()
+    machines[2].destroy()
+    wait_until(lambda: "Taking over" in spare.output)
+    machines[1].destroy()
+    (run.path / "disk4.slow-start").unlink()
+    assert [each.wait() for each in (machines[0], machines[3], spare)] == [75] * 3, spare.output
+
+
 def test_the_end_is_heard_beside_a_seed_that_is_frozen(held):
     run, _, machines = held
     folder = RunFolder(run.path / "disk3")

@@ -168,12 +168,15 @@ class PerMachineLauncher(Launcher):
 
     def start(self) -> None:
         self._broker_process = BrokerProcess(self._config, self.folder)
-        self._quorum = QuorumWatch(self.folder, self._end, self.run.lost, lambda: self._via)
+        folder, lost = self.folder, self.run.lost
+        self._quorum = QuorumWatch(folder, self._end, lost, lambda: self._via, had_one=self.heir)
         if self.heir:
             try:
                 self._recall_others()
-            except BaseException:
+            except BaseException as error:
                 self._broker_process.stop()
+                if isinstance(error, Timeout):
+                    raise MachineLost(f"This spare could not take over. {error}") from None
                 raise
         if any(c.checkpoint_every or c.replay == "rewind" for c in self.run.components.values()):
             threading.Thread(target=self._follow_restarts, name="restarts", daemon=True).start()

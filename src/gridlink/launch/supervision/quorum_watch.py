@@ -26,12 +26,13 @@ class QuorumWatch:
         end: EndWatch,
         lost: float,
         via: Callable[[], BrokerInfo | None] = lambda: None,
+        had_one: bool = False,
     ) -> None:
         self._folder, self._end, self._via = folder, end, via
         self._patience = max(lost, _LEAST_PATIENCE)
         self._silence = 0.0
         """It counts looks and not time, since the whole job may have been suspended."""
-        Thread(target=self._watch, name="quorum", daemon=True).start()
+        Thread(target=self._watch, args=(had_one,), name="quorum", daemon=True).start()
 
     @property
     def is_lost(self) -> bool:
@@ -46,9 +47,8 @@ class QuorumWatch:
                 "disks, use `gridlink recover`."
             )
 
-    def _watch(self) -> None:
+    def _watch(self, had_one: bool) -> None:
         """A job that has had no coordinator yet waits for its machines by other rules."""
-        had_one = False
         while True:
             next_look = time.monotonic() + _LOOK
             had_one |= (has_one := self._look())
