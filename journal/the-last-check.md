@@ -15,6 +15,7 @@ finished code. The host had 32 cores, which others shared, at a load of 50 to 60
 | 0.5.0's tutorial, pages and examples, by its own nine tests | a8331365 | All pass, unchanged |
 | `make demo` on a fresh clone | a8331365 | 2.8 billion values, none wrong |
 | The demo from a wheel, with its sources gone | a8331365 | The same |
+| The suite, at a load of 390 | d78aea48 | 6,846 pass, and 2 fail. `test_a_spare_replaces_a_machine_that_the_demo_loses` timed out while it still stepped, and is unchanged. `test_starved_member.py` raced a probe that timed out, and was replaced |
 | Every release's stored runs, recordings and archives | 0a68cc01 | All 64 tests pass |
 | Public names and the commands' options, against 0.5.0's | 0a68cc01 | No option is gone, and no documented name but those in the upgrade steps |
 
@@ -89,6 +90,8 @@ These were changed later.
 | `test_weights_of_0_5_0.py` | The same assertions, but a patch now makes the merges' weights change. A new test shows that they stay without it |
 | `test_one_that_waits_for_a_backlog...` | As strict. It relied on its seed never to redeem a receipt, and now says so |
 | The waits in two tests of edits | As strict. No assertion changed |
+| `test_starved_member.py` | As strict. Its first etcd must still be replaced, and a later one can serve only if it is given longer. No assertion changed |
+| `between._Historian.piece`, `test_rewind_others.py` | The same demands. The referee now takes a cut's boundary from the code that it judges |
 | `variety._require_answers` | Another reader agreed. It excuses only gets past the end, whose `EndOfStream` is still checked |
 
 The known issues' expected failures were not strict, since three were races against a wait of some seconds. Those waits
