@@ -257,3 +257,21 @@ def test_ranks_that_know_only_their_own_corners_get_the_same_bits():
     put = {"f": smooth(other)}
     found = Exchange(couple(), other, parts, None, cells).read(put)
     assert bits(found) == bits(Exchange(couple(), other, whole).read(put))
+
+
+@pytest.mark.parametrize("dtype", ["float64", "float32"])
+@pytest.mark.parametrize("normalize", ["covered", "cell"])
+@pytest.mark.parametrize("reduce", ["instant", "mean", "max"])
+def test_a_patch_has_the_same_bits_whether_or_not_another_field_is_invalid(
+    dtype, normalize, reduce
+):
+    source, values = tripolar(continents(tripolar())), np.random.default_rng(0).random((3, 288))
+    fields = dict.fromkeys("fg", FieldSpec(dtype=dtype))
+    reads = {name: ReadField(source=name, method="patch") for name in fields}
+    coupling = couple(fields, reads, steps=3, reduce=reduce, normalize=normalize)
+    exchange = Exchange(coupling, source, globe(31, 17), dealt(source, 5, seed=0))
+    whole, holed = (
+        exchange.read(*({"f": f, "g": np.ma.masked_less(f, least)} for f in values.astype(dtype)))
+        for least in (0, 0.2)
+    )
+    assert bits(whole)["f"] == bits(holed)["f"]

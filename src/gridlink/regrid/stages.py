@@ -114,6 +114,11 @@ class Stages(Struct, frozen=True, eq=False):
     Every rank has the same, so all refuse a read or none does.
     """
 
+    def only_copy(self, inbox: Planes) -> bool:
+        """Whether each entry would be its source as it stands."""
+        parts = inbox.counts, self.stencil, self.turns, self.area_ratios
+        return all(part is None for part in parts)
+
     def apply(self, inbox: Planes, extremes: bool) -> Planes:
         """The values and counts of the entries. Unless `extremes`, a value is a sum over puts."""
         if self.witnesses is not None and inbox.counts is not None:

@@ -1,7 +1,7 @@
 """The last step of a get: from a read's rows to its frame, whoever has sent them."""
 
 from collections.abc import Callable, Iterable, Sequence
-from functools import partial
+from functools import cached_property, partial
 from math import prod
 from typing import Any, Literal
 
@@ -61,12 +61,24 @@ class FieldGroupAssembler:
         self.programs = _Programs(self._compile)
         self.conversion: bytes | None = None
         """A factor and an offset for each plane, to the consumer's units."""
-        self.summing = None
-        if finish.stages is not None:
-            picks = [Pick(k, 8, width) for k, width in enumerate(field_group.widths)]
-            self.summing = finish.operator.compile(
-                [len(finish.stages.sources)], picks, field_group.arithmetic
-            )
+        self.is_staged = finish.stages is not None
+
+    @cached_property
+    def _of_entries(self) -> Program:
+        assert self._finish.stages is not None
+        return self._summing(self._finish.operator, len(self._finish.stages.sources))
+
+    @cached_property
+    def _past_stages(self) -> Program:
+        """The same sums, straight from the inbox."""
+        finish = self._finish
+        assert finish.stages is not None
+        rows = finish.stages.sources[finish.operator.sources]
+        return self._summing(finish.operator.reading(rows), finish.size)
+
+    def _summing(self, operator: SparseOperator, size: int) -> Program:
+        picks = [Pick(k, 8, width) for k, width in enumerate(self.field_group.widths)]
+        return operator.compile([size], picks, self.field_group.arithmetic)
 
     def _compile(self, layout: Layout) -> Program:
         """What is first done to rows that come in this layout."""
@@ -76,9 +88,9 @@ class FieldGroupAssembler:
             self.field_group.widths,
             None,
         )
-        if self.summing is not None or field_group.budget:
+        if self.is_staged or field_group.budget:
             widths = [8] * len(widths)
-        if self.summing is not None:
+        if self.is_staged:
             operator = SparseOperator.moving(np.arange(self._finish.size))
         sizes = self._lanes if layout == "packets" else [self._finish.size]
         if layout == "bundles":
@@ -106,12 +118,15 @@ class FieldGroupAssembler:
         With `any_put`, a staged source that was valid at any put counts as valid at all of them.
         """
         program, conversion = self.programs[layout], self.conversion if converted else None
-        if self.summing is not None and self._finish.stages is not None:
-            rows = blocks.read(_apply.combine(program, inbox))
-            entries = self._finish.stages.apply(rows, self.field_group.arithmetic.extreme)
-            if any_put and entries.counts is not None:
-                entries = entries._replace(counts=(entries.counts != 0) * float(entries.steps))
-            program, inbox = self.summing, [blocks.write(entries)]
+        if (stages := self._finish.stages) is not None:
+            rows = blocks.read(block := _apply.combine(program, inbox))
+            if stages.only_copy(rows):
+                program, inbox = self._past_stages, [block]
+            else:
+                entries = stages.apply(rows, self.field_group.arithmetic.extreme)
+                if any_put and entries.counts is not None:
+                    entries = entries._replace(counts=(entries.counts != 0) * float(entries.steps))
+                program, inbox = self._of_entries, [blocks.write(entries)]
         buffer = self.pool.take()
         fields.update(buffer.fields)
         memory = [*map({**fields, **into}.__getitem__, self.planes)] if into else buffer.memory
@@ -172,10 +187,10 @@ class FrameAssembler:
         first, *others = self._field_groups
         self._whole_fraction = partial(first.fraction, None)
         self._conserves = coupling.input.conserves
-        self._plain = None if others or first.summing or self._conserves else first
+        self._plain = None if others or first.is_staged or self._conserves else first
         """Most inputs are one field group of weighted sums."""
         self.builds_in_place = not self._conserves and not any(
-            each.summing or each.field_group.budget for each in self._field_groups
+            each.is_staged or each.field_group.budget for each in self._field_groups
         )
         """Whether the kernels write each value once, and sound rows cannot be refused."""
 
