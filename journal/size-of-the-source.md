@@ -57,3 +57,23 @@ Reaching 63,000 means removing 11,900 lines: every new feature and three quarter
 viewer, demo, stand-in, monitor, and what C and Fortran call) has only 8,600. Users would lose more than readers would gain, so the features stay.
 
 The next limit should be set after the features are chosen. Here they took 200 to 2,400 lines each.
+
+## A newcomer's reading
+
+A model that had not seen the project followed the README and the tutorial, and read the rank's side of the put and the get beside
+docs/architecture.md. The tutorial and `examples/pair` ran as written. The numbered steps in the code's comments matched the page.
+
+| What confused it | Mended by |
+| --- | --- |
+| The README's model gets `forcing`, which the run file below it lacks | Saying that this file couples one way |
+| The tutorial drops an input's `every` without a word, and does not say why the ocean is restarted | A sentence for each |
+| The page named only `usual_get.py`, which is dense for speed. `Link._general_get` shows the same steps in 25 lines | Sending the reader there first |
+| The code says *offer*, *receipt* and *attachment*, and the page did not. Nor did it say why a get has both a note and a receipt | Defining them |
+| `THROTTLED` sends puts by the log, a case that the page lacked | Adding it |
+| "The puts that Python expects" | Saying that the broker allows them in advance |
+
+Not mended: *receipt* also names what `put(wait=False)` returns, and *level* means both a depth and a run that can be edited.
+
+The manual was cut to under 28,000 words while it gained pages. A comparison with 0.5.0's found a dozen limits and rules that had gone, though
+the code still had them. The worst: the manual advised `get(out=)` into `sst[...]`, and no longer said that missing cells then stay
+unmasked if `sst` has no mask yet. They are back, in place of sentences that another page or an error's message repeats.

@@ -1,6 +1,6 @@
 # The last check of 0.6.0
 
-The last round of features brought 500 bugs behind a green CI. So every check that the suite leaves out was run on the
+Earlier releases' features brought 500 bugs behind a green CI. So every check that the suite leaves out was run on the
 finished code. The host had 32 cores, which others shared, at a load of 50 to 600.
 
 ## Results

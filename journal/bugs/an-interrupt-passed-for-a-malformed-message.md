@@ -1,6 +1,6 @@
 # An interrupt passed for a malformed message
 
-**Found by** CI, which refused a whole session's work for it. Some dozens of earlier whole runs had passed.
+**Found by** CI. Some dozens of earlier whole runs had passed.
 
 **How it showed.** `test_a_put_that_is_tried_again_with_other_values_has_one_version` raised `KeyboardInterrupt` at a
 put's 166th line, made the put again, and was told that "puts go in order". The first put had returned as if nothing had

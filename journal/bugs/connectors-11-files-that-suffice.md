@@ -2,7 +2,7 @@
 
 `connectors/11`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** Four daily records were too few for four days, if another model put hourly.
 

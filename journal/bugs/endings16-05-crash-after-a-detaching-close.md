@@ -6,6 +6,6 @@
 
 **How it showed.** A model with outputs closed between checkpoints under `detach_on_close`, and joined again. Its first get raised `StepReleased`.
 
-**Open.** Waiting for the processes' exits [was rejected](../only-a-detach-ends-a-subscription.md).
+**Fix.** The reads since the model's checkpoint now stay. Waiting for the processes' exits [was rejected](../only-a-detach-ends-a-subscription.md).
 
-**Test.** `tests/known_issues/test_detaches_and_exits.py`.
+**Test.** `test_a_model_that_crashes_after_its_detaching_close_can_restart` in `tests/runs/test_detaching.py`.

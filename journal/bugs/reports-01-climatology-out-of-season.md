@@ -2,7 +2,7 @@
 
 `reports/01`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** The output of `cdo ymonmean` for 1981-2010 gave July's value in January.
 

@@ -2,7 +2,7 @@
 
 `reports/02`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** A CF climatology of April's hours gave noon's sunshine at midnight.
 

@@ -2,7 +2,7 @@
 
 `reports/03`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** With `--stamped end` for a mean flux, a temperature in the same file came half a step early.
 

@@ -2,7 +2,7 @@
 
 `reports/04`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** Three-hourly sunshine from a no-leap year was 0 all day.
 

@@ -2,7 +2,7 @@
 
 `reports/05`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** 1e-4 became 1.16e-9 instead of 8.64.
 

@@ -2,7 +2,7 @@
 
 `reports/06`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** 400 ppmv of CO2 arrived as 400 mg/kg.
 

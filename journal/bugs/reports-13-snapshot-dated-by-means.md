@@ -2,7 +2,7 @@
 
 `reports/13`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** An XIOS snapshot with `time_instant` came half a period early.
 

@@ -2,7 +2,7 @@
 
 `reports/14`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** Concentration stayed at 0.2 all day under `--between linear`.
 

@@ -2,7 +2,7 @@
 
 `reports/15`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** Records in `hours since 2031-01-01 0600` came 12 h early.
 

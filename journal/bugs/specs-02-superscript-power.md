@@ -2,7 +2,7 @@
 
 `specs/02`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** A transport in `10⁶ m³ s⁻¹` was multiplied by 106.
 

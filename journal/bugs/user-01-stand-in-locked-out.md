@@ -2,7 +2,7 @@
 
 `user/01`
 
-**Found by** an independent tester (a model), before this round's fixes.
+**Found by** an independent tester (a model), in 0.4.0.
 
 **How it showed.** After an edit, or with next year's file, its join was refused for another mask. `user/02`,
 `user/10` and `connectors/20` are the same mistake.
