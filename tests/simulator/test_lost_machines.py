@@ -130,6 +130,30 @@ def test_a_spare_gets_only_the_holder_that_it_has_seen_dead(monkeypatch):
     assert not play(one_way(air={"delivery": "bundled"}, brokers=7), story).beyond
 
 
+def test_a_new_coordinator_does_not_begin_the_wait_for_silent_holders_anew(monkeypatch):
+    def story(world):
+        air, holders = off_the_seeds(world)
+        for name in holders:
+            faults.pause(world, world.brokers[name], 45)
+        air.resume()
+        sleep(30)
+        faults.crash_broker(world, (first := leader(world))._card.name, 8)
+        expect(lambda: leader(world) not in (None, first))
+        sleep(2)
+        seconds = {each.card.name: each.seconds for each in admin.losses(world.folder, 5).absent}
+        assert all(25 < seconds[name] < 45 for name in holders), seconds
+        (since,) = (t for k, t in leader(world)._collector._unserved_since.items() if k[0] == HOME)
+        assert since < -200
+        expect(lambda: not leader(world)._brokers._noted)  # They are back.
+
+    def leader(world):
+        candidates = filter(None, (b.node.candidate for b in world.brokers.values() if b.alive))
+        return next((each.coordinator for each in candidates if each.coordinator), None)
+
+    monkeypatch.setattr(broker, "BrokerInfo", partial(BrokerInfo, share="0/1"))
+    play(one_way(air={"delivery": "bundled"}, brokers=7), story)
+
+
 def in_racks(monkeypatch, racks):
     def card(name, **rest):
         return BrokerInfo(name=name, domain=str(int(name[1:]) % racks), **rest)

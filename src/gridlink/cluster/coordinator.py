@@ -57,6 +57,8 @@ log = logging.getLogger(__name__)
 _NOTICE = 0.5
 _PROMPT = 6.0
 """Seconds after which a launcher is told that the run waits for its operator."""
+_NOTE_TICKS = 20
+"""Between notes of how long absent machines have been silent."""
 _REST_A_BROKER = 0.0003
 """Between reviews, each of which looks at every shard."""
 
@@ -127,6 +129,8 @@ class Coordinator:
             self._publish("run", replace(self.view.run, waking=True))
             if self.view.run.stopping:
                 self._generations.begin()
+        if not self.view.run.waking:
+            self._brokers.continue_silences()
         self._settle_identity(card)
 
     def end(self) -> None:
@@ -544,6 +548,8 @@ class Coordinator:
             self._answer_spares()
             self._checkpoints.tell_of_stall()
         ticks, size = self._brokers.ticks, len(self.view.placements)
+        if ticks % _NOTE_TICKS == 0 and not self.view.run.stopping:
+            self._vacancies.note_silences()
         routine = ticks % (10 if ticks < 100 else 10 * beat_seconds(size)) == 0
         if self._brokers.changed or routine or self._early or self.view.run.waking:
             self._review()

@@ -105,6 +105,8 @@ class Membership:
         self._missed: set[int] = set()
         self._dead: set[int] = set()
         self._silent_since: dict[int, int] = {}
+        self._noted: dict[int, int] = records.load("silent/", dict[int, int]).get("lives", {})
+        """The ticks for which the records say that these have been silent, at least."""
         self._losses: deque[int] = deque()
         """The recent ticks at which brokers fell silent or left."""
         self.dropped_out: set[int] = set()
@@ -236,6 +238,19 @@ class Membership:
     def silence(self, life: int) -> float:
         """The seconds for which an absent broker's machine has given no sign."""
         return (self.ticks - self._silent_since.get(life, 0)) * TICK
+
+    def note_silences(self, seconds: dict[int, float]) -> None:
+        """For the next coordinator. Replacing a lost voter brings one, halfway through the wait."""
+        if (ticks := {life: int(each / TICK) for life, each in seconds.items()}) != self._noted:
+            self._noted = ticks
+            self._records.write("silent/lives", ticks)
+
+    def continue_silences(self) -> None:
+        self._silent_since = {life: -ticks for life, ticks in self._noted.items()}
+
+    def earlier_silence(self, life: int) -> int:
+        """The ticks of its present silence that earlier coordinators have counted."""
+        return max(0, -self._silent_since.get(life, 0))
 
     def suspect(self, accuser: Broker, life: int) -> None:
         accused = next((b for b in self.by_name.values() if b.holder.life == life), None)

@@ -44,6 +44,12 @@ class Vacancies:
             for record in records
         ]
 
+    def note_silences(self) -> None:
+        """No wait lasts beyond `lost`, so the note then stops changing."""
+        absent = (each for each in self.absences() if each.card.share and not each.drained)
+        lost = self._view.spec.lost
+        self._brokers.note_silences({each.card.life: min(each.seconds, lost) for each in absent})
+
     def offer(self, offer: m.OfferSpare) -> m.SpareAssignment | None:
         view, brokers = self._view, self._brokers
 

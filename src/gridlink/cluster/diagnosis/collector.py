@@ -11,6 +11,7 @@ from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.wire import messages as m
+from gridlink.wire.records import Placement
 from gridlink.wire.report import Pace, RankReport, merge_wait_edges, restore_repeated_shards
 from gridlink.wire.status import Cause, Status, Timing
 
@@ -131,8 +132,13 @@ class WaitCollector:
 
     def _note_unserved(self) -> None:
         brokers, since = self._brokers, self._unserved_since
+
+        def began(placement: Placement) -> int:
+            earlier = (brokers.earlier_silence(holder.life) for holder in placement.holders)
+            return brokers.ticks - max(earlier, default=0)
+
         self._unserved_since = {
-            (key := (shard, placement.complete_epoch)): since.get(key, brokers.ticks)
+            (key := (shard, placement.complete_epoch)): since.get(key, began(placement))
             for shard, placement in self._view.placements.items()
             if not placement.active or not all(map(brokers.alive, placement.holders))
         }
