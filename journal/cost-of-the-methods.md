@@ -40,6 +40,25 @@ source is invalid and it has nothing to do. That stage also keeps all sums at th
 then adds up all their trailers. The other half is at the brokers, which send 1,536 bundles a step from Python. Of the samples of
 their interpreters, over all four kinds, 27% are in writes to sockets, and 7% in the exact sums.
 
+### Patch without the copies
+
+If no source is invalid, the same sums now read the inbox itself (`12128d20`), with the same bits. These are a quarter of the ranks and cells on
+eight cores of a very busy host, old and new in turns.
+
+| Fields by `patch` | Ratio before | After | Added in the ranks before, ms | After |
+| --- | --- | --- | --- | --- |
+| 2 | 1.23, 1.31, 1.37 | 1.13, 1.23, 1.13 | 56, 68, 66 | 30, 34, 36 |
+| 20 | 2.06, 2.08, 1.97 | 1.40, 1.31, 1.40 | 222, 268, 217 | 66, 63, 61 |
+
+At full size, two fields gave 1.17, 1.14 and 1.10. **That does not show that the aim is met.** The same host gave 1.23 for the old code, where the
+idle one gave 1.40, and the new code has not been timed on an idle one.
+
+Vectors, and reads with invalid sources, still take the copies. One pair by `patch` gave 1.57, in one run at a quarter of the size. To turn a vector
+inside the sum would need a new kernel.
+
+Nothing was changed for `conserve`. Its cost is in the bundle for each pair of shards, so the trailers would have to be added up on their way, which is
+a change of the protocol.
+
 ## The weights
 
 `python -m benchmarks.weights interpolation --cores 1 --repeats 3`, with ESMF 8.9.1 and CDO 2.5.0. Both programs get the same files, which

@@ -47,6 +47,7 @@ The integral's error fell from 8.5e-7 to 1.6e-15. **The aim of 20% is missed: on
 that is at the ranks, each of which now opens 32 bundles. The rest is at the brokers, which send 768 bundles from Python,
 since the courier cannot wait for a trailer. Not tried: ranks that make their sums as they put, for the courier to move;
 and a consumer's broker that joins the trailers once for its ranks. Bundles grow as the product of both sides' machines.
+[Later figures](cost-of-the-methods.md) are from an idle machine, with a profile.
 
 ## Budgets
 
