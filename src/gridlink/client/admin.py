@@ -169,10 +169,15 @@ def roll_back(folder: RunFolder, generation: int, timeout: float) -> None:
 
 
 def standby(
-    folder: RunFolder, spare: int, timeout: float, dead: Iterable[int] = (), unused: bool = False
+    folder: RunFolder,
+    spare: int,
+    timeout: float,
+    dead: Iterable[int] = (),
+    unused: bool = False,
+    via: BrokerInfo | None = None,
 ) -> m.SpareAssignment | None:
     """The lost machine that this spare is to replace, if there is one."""
-    reply = _ask(folder, m.OfferSpare(1, spare, list(dead), unused), timeout)
+    reply = _ask(folder, m.OfferSpare(1, spare, list(dead), unused), timeout, via)
     return reply if isinstance(reply, m.SpareAssignment) else None
 
 

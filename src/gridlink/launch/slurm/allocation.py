@@ -138,8 +138,7 @@ class Allocation(Launcher):
     @property
     def _via(self) -> BrokerInfo | None:
         """The only seed. When the job is cancelled, its end shows at once that nobody listens."""
-        card = self.folder.card("b0")  # A login node may not reach it by its own address.
-        return card and msgspec.structs.replace(card, address=self.folder.manifest().outer_seed)
+        return self._losses.seed
 
     def look_for_losses(self) -> None:
         """srun gives 0 for a step whose tasks were all on a node that failed."""

@@ -13,6 +13,8 @@ from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from gridlink.client import admin
 from gridlink.errors import GridlinkError
 from gridlink.launch import locks
@@ -62,6 +64,12 @@ class Losses:
 
     def stop(self) -> None:
         self._stopping.set()
+
+    @property
+    def seed(self) -> BrokerInfo | None:
+        """The only one. A login node may not reach it by its own address."""
+        card = self._folder.card("b0")
+        return card and replace(card, address=self._folder.manifest().outer_seed)
 
     def is_absent(self, card: BrokerInfo) -> bool:
         return self._node_of(card) in self._missing()
@@ -169,17 +177,21 @@ class Losses:
     def _node_of(self, card: BrokerInfo) -> str:
         return self._job.nodes[int(card.share.partition("/")[0] or 0)]
 
-    def _look(self, timeout: float) -> list[BrokerInfo]:
-        absent = admin.losses(self._folder, timeout).absent
+    def _look(self, timeout: float, via: BrokerInfo | None = None) -> list[BrokerInfo]:
+        absent = admin.losses(self._folder, timeout, via).absent
         self._absent = [each for each in absent if not each.drained]
         return [each.card for each in self._absent if each.card.share]
 
     def _listen(self) -> None:
-        """The coordinator tells each spare of one lost broker, so this is a new spare each time."""
+        """The coordinator tells each spare of one lost broker, so this is a new spare each time.
+
+        It asks only by the seed. Each question by a lost broker would make the news seconds older.
+        """
         folder, spare = self._folder, 1 + secrets.randbits(61)
         while not self._stopping.wait(_LISTEN_SECONDS):
             with suppress(GridlinkError, OSError):
-                lives = {card.name: card.life for card in self._look(self._patience)}
+                seed = self.seed
+                lives = {card.name: card.life for card in self._look(self._patience, seed)}
                 self._offered = self._offered.intersection(lives.values())
                 self._dead = {
                     life
@@ -187,7 +199,7 @@ class Losses:
                     if life in self._dead or locks.holder(folder, name) is None
                 }
                 while not self._offered.issuperset(lives.values()) and (
-                    vacancy := admin.standby(folder, spare, self._patience, self._dead)
+                    vacancy := admin.standby(folder, spare, self._patience, self._dead, via=seed)
                 ):
                     if vacancy.broker not in lives:  # The next round is given it again.
                         break
