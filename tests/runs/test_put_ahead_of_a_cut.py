@@ -51,7 +51,7 @@ def at_the_cut(run, **options):
 
 
 def read_to_the_cut(sea):
-    for t in range(6):
+    for t in range(0, 6, sea.couplings["air"].input.every):
         sea.get("air", t)
     sea.checkpoint(6)
 
@@ -121,8 +121,9 @@ def test_a_command_refuses_a_cut_whose_put_is_half_made_or_lost(start_run, rule,
         rewind(run.folder, 6)
 
 
-def test_a_command_goes_back_to_a_cut_whose_put_no_rank_has_made(start_run):
-    airs, sea = at_the_cut(run := start_run(ALONE))
+@pytest.mark.parametrize("read", ['1, between = "hold"', '2, between = "linear"'])
+def test_a_command_goes_back_to_a_cut_whose_put_no_rank_has_made(start_run, read):
+    airs, sea = at_the_cut(run := start_run(ALONE.replace('1, between = "hold"', read)))
     read_to_the_cut(sea)
     stop(run, *airs, sea)
     assert rewind(run.folder, None)[0] == 6

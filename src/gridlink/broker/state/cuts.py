@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from gridlink.broker.state.cursor import Cursor
 from gridlink.broker.state.rank_state import OutputState, RankState, Retention
 from gridlink.cluster.rewinding import AHEAD
-from gridlink.config.coupling import Coupling
+from gridlink.config.coupling import Coupling, as_got
 from gridlink.config.cuts import PENDING, pending_cuts
 from gridlink.config.times.periods import Interval, count_due, next_due, round_up
 from gridlink.wire.carryover import UNCHECKED
@@ -62,7 +62,8 @@ def gap(member: RankState, coupling: Coupling, cut: int) -> str:
         return coupling.key
     if not coupling.output.ahead or member.checkpoint < cut or stream.next >= stream.boundary(cut):
         return ""
-    is_used = coupling.looks_ahead and coupling.unread_at(cut) > stream.next + coupling.input.lag
+    gets = as_got(coupling)
+    is_used = gets.window(gets.round_up(cut) - gets.input.every)[1] >= stream.next
     return coupling.key if is_used and coupling.checkpoint_every else coupling.key + AHEAD
 
 
