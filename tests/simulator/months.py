@@ -43,17 +43,19 @@ def _in_months(scenario, random):
     )
     month = Months(1, origin)
 
-    def read(spec):
+    def read(spec, produces):
         if spec.every == 1:
             return spec
         lag = random.choice([spec.lag, 1, 3, month])
-        return replace(spec, every=month, lag=lag)
+        # Or else each of two models could hold the other's put until its own get at that time.
+        least = 2 if lag is month and produces else 1
+        return replace(spec, every=month, lag=lag, max_behind=max(spec.max_behind, least))
 
     components = {
         name: replace(
             spec,
             checkpoint_every=spec.checkpoint_every and random.choice([month, month, month, 1]),
-            inputs={key: read(each) for key, each in spec.inputs.items()},
+            inputs={key: read(each, bool(spec.outputs)) for key, each in spec.inputs.items()},
         )
         for name, spec in scenario.run.components.items()
     }
