@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import gridlink
+from gridlink.launch import local
 from gridlink.launch.local import is_alive
 from tests.harness import cli, gridlink_command, results, wait_until
 
@@ -182,6 +183,21 @@ def test_a_resumed_run_may_not_change_its_beginning_or_lose_brokers(start_run):
 def test_memory_only_copies_are_refused_on_one_machine(start_run):
     with pytest.raises(gridlink.ConfigError, match="needs brokers on two machines"):
         start_run(RUN + '[storage]\ndurability = "memory"', simulate_machines=False)
+
+
+@pytest.mark.parametrize("victims", [["b0"], ["b0", "b1", "b2"]], ids=len)
+def test_brokers_that_are_killed_before_up_has_seen_them_start_again(
+    start_run, victims, monkeypatch
+):
+    def after_a_kill(*arguments, real=local.await_brokers):
+        real(*arguments)
+        run.kill_broker(*victims)
+        real(*arguments)
+
+    run = start_run(RUN, up=False)
+    monkeypatch.setattr(local, "await_brokers", after_a_kill)
+    assert len(pids(run.up())) == 3
+    run.join("ocean", grid=GRID).close()
 
 
 def test_a_broker_that_cannot_start_is_named_and_the_others_are_stopped(start_run):

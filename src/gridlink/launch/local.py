@@ -62,12 +62,18 @@ def up(
         running = locks.running(folder)
         missing = [name for name in manifest.local if name not in running]
         stale = {card for card in folder.cards() if card.name in missing}
+        retried = set[str]()
 
         def check() -> None:
-            for name in missing:
-                if locks.holder(folder, name) is None:
+            """One that has listened may have been killed, and so is given a second try."""
+            for name in (name for name in missing if locks.holder(folder, name) is None):
+                cards = {card for card in folder.cards() if card.name == name} - stale
+                if name in retried or not (cards and locks.crashed(folder, name)):
                     path = folder.log_file(name)
                     raise GridlinkError(f"Broker {name} did not start. From {path}:\n{tail(path)}")
+                retried.add(name)
+                stale.update(cards)
+                _fork(folder, [name], turn)
 
         try:
             _fork(folder, missing, turn)
