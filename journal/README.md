@@ -132,6 +132,7 @@ describes today's system.
 - [Measuring overhead with models that work](overhead.md)
 - [Where an exchange's time goes](exchange-speed.md)
 - [Where the step goes](where-the-step-goes.md)
+- [The step's seven misses](the-seven-misses.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes.md)
 - [The size of the source](size-of-the-source.md)
 - [The step's figures](step-figures.md)
@@ -163,6 +164,7 @@ describes today's system.
 | [fused-put-and-get](paths/fused-put-and-get.patch) | [Rebuilding the step](the-step.md) |
 | [likeliest-laggard](paths/likeliest-laggard.patch) | [Where the step goes](where-the-step-goes.md) |
 | [oasis-reader-multiplies](paths/oasis-reader-multiplies.patch) | [A library in OASIS's place](oasis.md) |
+| [orders-only-at-a-ring](paths/orders-only-at-a-ring.patch) | [The step's seven misses](the-seven-misses.md) |
 | [parallel-stages](paths/parallel-stages.patch) | [A holder's disk as a log](holders-log.md) |
 | [patient-digest-writer](paths/patient-digest-writer.patch) | [Answering ranks on native threads](native-lines.md) |
 | [polygons-of-two-sizes](paths/polygons-of-two-sizes.patch) | [Edges that differ by single precision](single-precision-edges.md) |
@@ -173,3 +175,4 @@ describes today's system.
 | [spread-far-copies](paths/spread-far-copies.patch) | [The new step on separate machines](separate-machines.md) |
 | [step-mypyc](paths/step-mypyc.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [step-rounds](paths/step-rounds.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
+| [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |

@@ -27,7 +27,7 @@ So the new code's third turn in E was disturbed, and 0.5.0's first in F. Both co
 | Processor time with working models, E | 3739, 3686, 4311 | 0.5.0 | 6413, 4502, 4279 | 0.83 | 0.58, 0.82, 1.01 | 0.4: **missed** | 0.25 |
 | `blocks --out`, p50, E | 56.18, 51.45, 68.35 | `blocks` | 51.59, 48.28, 66.60 | 1.09 | 1.09, 1.07, 1.03 | 1.0: **missed** | 0.9 |
 
-One must of eight is met, and no aim. The disturbed turn changes no verdict. [Where the step goes](where-the-step-goes.md) has the whole job's profile and roofline.
+One must of eight is met, and no aim. The disturbed turn changes no verdict. [Where the step goes](where-the-step-goes.md) has the whole job's profile and roofline. [Another entry](the-seven-misses.md) has those of each miss.
 
 The whole job takes no checkpoint under either recovery. The working models had steps of 0.5 s, not the default 1 s, so that 48 steps and their checkpoint fitted each turn.
 
