@@ -163,6 +163,9 @@ describes today's system.
 | [frames-over-out](paths/frames-over-out.patch) | [The rank's side of the usual step](the-usual-get.md) |
 | [fused-put-and-get](paths/fused-put-and-get.patch) | [Rebuilding the step](the-step.md) |
 | [likeliest-laggard](paths/likeliest-laggard.patch) | [Where the step goes](where-the-step-goes.md) |
+| [oasis-ablations](paths/oasis-ablations.patch) | [A library in OASIS's place](oasis.md) |
+| [oasis-lone-plane](paths/oasis-lone-plane.patch) | [A library in OASIS's place](oasis.md) |
+| [oasis-no-brokers](paths/oasis-no-brokers.patch) | [A library in OASIS's place](oasis.md) |
 | [oasis-reader-multiplies](paths/oasis-reader-multiplies.patch) | [A library in OASIS's place](oasis.md) |
 | [orders-only-at-a-ring](paths/orders-only-at-a-ring.patch) | [The step's seven misses](the-seven-misses.md) |
 | [parallel-stages](paths/parallel-stages.patch) | [A holder's disk as a log](holders-log.md) |

@@ -133,7 +133,7 @@ All 52 namcouples in the repositories of OASIS, NEMO and WAVEWATCH III are read.
 
 ## A second reading, with real grids
 
-The 20 cases still passed. NEMO's restart files agreed to 3e-11, and WAVEWATCH III's fields to 2.4e-6. Then 87 small jobs, each with
+The 20 cases still passed. NEMO's restart files agreed to 3e-11, and WAVEWATCH III's fields to 2.4e-6. Then 92 small jobs, each with
 one habit of a real model, ran under both libraries. So did 21 maps among the grids of OASIS's regridding example: ORCA1, LMDZ's
 144 × 143, a reduced Gaussian grid and an icosahedral one.
 
@@ -167,16 +167,62 @@ Five rounds in turns, at a load of 7, with two brokers; median and range in ms.
 | 12 ranks, ten entries | 23.8 (21.2–26.0) | 2.8 (2.7–3.0) |
 | 12 ranks, group | 7.8 (7.0–8.3) | 2.3 (2.1–2.3) |
 
-The manual's figures for 12 ranks are the medians for six brokers above, which did not take turns with OASIS. Under heavy load
-OASIS's spinning makes it look up to 40 times slower, so compare only on a quiet machine.
+Under heavy load, OASIS's spinning makes it look up to 40 times slower, so compare only on a quiet machine.
 
 By a profile of a rank, this library is 15% of a step's processor time at 1 rank and 25% at 12. The rest is `Link.put` and `Link.get`.
 
+### The roofline
+
+On an idle machine without OASIS, the four rows later took 21, 9.6, 14 and 4.3 ms. All else below is processor time on a machine
+at a load of 40 to 400, where equal runs differ by up to half.
+
+Each map has 238,464 links. In cache, a plain C loop applies it in 0.13 or 0.18 ms, and an ocean field is copied and hashed in 0.02.
+Over loopback, a small message costs 0.008 ms and 60 kB cost 0.011, before any wake-up. The protocol needs about ten messages for
+a rank's put and get of one entry.
+
+| Ms for each rank and step, ten entries | 1 a side | 12 a side |
+| --- | --- | --- |
+| Sums | 1.6 | 0.13 |
+| Copying, hashing, and sending to far and to the reader | 1.9 | 0.16 |
+| A hundred messages | 0.8 | 0.8 |
+| **The roofline with brokers**, apart from the digests' disk | **4.3** | **1.1** |
+| Measured, in the rank + its share of the brokers | 15.3 + 7.1 | 6.4 + 3.7 |
+| The same for one group | 7.7 + 2.5 | 1.9 + 0.7 |
+
+At 12 a side, 24 times 10.1 ms on 32 cores is 7.6 ms, so no overlap or number of brokers can reach OASIS's 2.8. The cost is for
+each call, not each byte: an entry takes 0.8 ms beyond its share of a group.
+
+| Share of all processor time, ten entries | 1 a side | 12 a side |
+| --- | --- | --- |
+| Python in ranks; in brokers | 15%; 13% | 33%; 13% |
+| Linux in ranks; in brokers | 18%; 18% | 19%; 17% |
+| The regridding kernel | 23% | 6% |
+
+### Each change alone
+
+| Change | Ms, in a rank + its share of the brokers |
+| --- | --- |
+| **A lone plane is summed in one lane,** not four times | At 1 a side, in turns: 22.9, 21.6 and 19.9 in the rank became 21.2, 18.2 and 16.2. The load fell meanwhile. The kernel by itself takes 0.53 to 0.66 of its time |
+| The same, inside the function for batches | As good, but batches took 1 to 11% longer. With two functions, -2 to 4% |
+| No digests on disk | At 1: 18.6 + 10.3 became 14.1 + 6.0. At 12: 7.5 + 4.6 and 7.3 + 4.6 became 6.6 + 3.1 and 7.7 + 3.7 |
+| `max_behind` of 16 for 4 | Nothing |
+| Bundled delivery | At 1: 13.1 + 11.3. At 12: 5.8 + 5.0 and 6.6 + 5.7, with a longer step |
+
+None is in the product. The first, `paths/oasis-lone-plane.patch`, gives the same bits and passes the 20 cases. It waits, since no
+speed work goes in while a way to a wrong answer is known. Time the main job with it first, as that uses the same kernel.
+
+The last three are in `paths/oasis-ablations.patch`. No rank replays under a plain `mpirun`, so it needs no digests. But only
+`recover = "together"` does without them, and that needs checkpoints. Another way needs a rule in `protocol/` first.
+
+A bare probe with **no brokers** took 5.1 to 5.8 ms of wall time at 1 a side, where OASIS took 23 to 35. It sends by MPI from Python, and
+sums in C (`paths/oasis-no-brokers.patch`). So Python is no bar. Its figure at 12 a side needs a quiet machine.
+
 ## What is left
 
-1. **Speed.** At 12 ranks, 20 calls must fit 2.8 ms, so the core's put and get need to cost 0.1 ms. The kernel also sums four
-   planes at once, so an entry of one field wastes three lanes. Then trim this layer: the copy into the model's array, and a group's staging.
-2. `conserve` in the run file. `LOCCGAUS`, `BLASNEW` with fields, `fracwgt`, C and pyOASIS. The differences above.
+1. **Speed.** Under a plain `mpirun`, a second copy, a digest and a get's confirmation gain little, since a rank's death ends the job. So send
+   packets straight from rank to rank, and put to the brokers only while a guest reads. That needs outputs that may skip steps, and
+   ranks that report their times and waits without a put or get. Short of that, drop the digests, and trim this layer's copies.
+2. `LOCCGAUS`, `BLASNEW` with fields, `fracwgt`, C and pyOASIS. The differences above.
 3. One process makes all weights and holds all grids at `oasis_enddef`: about 3 s for two maps from a million cells. Every broker reads each map whole.
 4. Untried: real machines (three network namespaces pass), Slurm, XIOS, and any compiler or MPI but gfortran 12 and Open MPI 4.1.
    Several machines have one broker each, however many ranks they run.
