@@ -9,9 +9,11 @@ finished code. The host had 32 cores, which others shared, at a load of 50 to 60
 | --- | --- | --- |
 | `make model` | c7ecf728 | 218 of 218 cases |
 | `make promises`, seed 495389 | c7ecf728 | 21 of 22 runs held. The other found [a bug in the way round to a holder](rank-detours.md), now fixed |
+| `make promises`, seed 707044 | cfc03989 | 21 of 22 held. The other found [a bug in a job's start](bugs/a-broker-killed-during-the-start-ended-the-job.md), now fixed. The run that had failed before holds |
 | The 32 tests of 0.5.0's open bugs that had to pass | c7ecf728 | All pass |
 | The seven acceptance stories | c7ecf728 | All hold |
 | Testers' 249 scripts | c7ecf728 | 225 hold as written, and 232 with their triggers left out. The rest are below |
+| The same, as written | cfc03989 | 224 hold. `storage/03` failed to set up its race; at e952701d it held five times of five |
 | 0.5.0's tutorial, pages and examples, by its own nine tests | a8331365 | All pass, unchanged |
 | `make demo` on a fresh clone | a8331365 | 2.8 billion values, none wrong |
 | The demo from a wheel, with its sources gone | a8331365 | The same |
@@ -28,6 +30,10 @@ Of 20,000 seeds, with `--harsh --mixed --first 9100000` at c7ecf728, three faile
 | 9101939 | A get was not answered | The referee. It excuses a get past the end, whose producer waits to close, but knew it by only one of its two names |
 | 9104282 | A shard was lost with one disk | [A bug](bugs/a-late-coordinator-disowned-a-copy.md), now fixed |
 | 9110294 | Two reads came again, both marked | [A bug](bugs/two-reads-come-again-after-a-power-cut.md), still open |
+
+At cfc03989, 1,924 more were run with `--between`, 1,001 with `--months` and 1,223 with `--mixed`, all harsh. One failed:
+9140533, in which both models had a lag of a month and `max_behind = 1`. That is a true deadlock, with no fault at all, so
+such a pair is no longer drawn.
 
 ## The scripts that do not hold as written
 

@@ -2,6 +2,7 @@
 
 Each note says how a bug showed, its cause, and its fix. [Known issues](../../docs/known-issues.md) lists those that are open.
 
+- [A broker that was killed during the start ended the job](a-broker-killed-during-the-start-ended-the-job.md)
 - [A call failed before `lost` had passed, after its shard had moved](a-call-failed-early-after-moves.md)
 - [A call went on after a signal's handler had closed its link](a-call-went-on-after-a-handler-had-closed-its-link.md)
 - [A checkpoint did not wait out a stall of the disks](a-checkpoint-did-not-wait-out-a-stall.md)
