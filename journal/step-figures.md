@@ -1,7 +1,101 @@
 # The step's figures
 
-Six sittings, each on a fresh virtual machine with 32 AMD EPYC cores, the latest first. [Performance](../docs/performance.md)
+Each sitting was on a fresh virtual machine with 32 AMD EPYC cores. The latest come first. [Performance](../docs/performance.md)
 has the commands, and the figures of E and F. Times are in ms, and every run is given, in order. No checked value was wrong.
+
+## Sittings G to J: before the release of 0.6.0
+
+No turn was a warm-up.
+
+### G: the renaming cost nothing that shows
+
+About 60 files on the path of a put and a get had been renamed since 8571002. Every pair of ranges overlaps.
+
+| | 9d001f3 | 8571002 |
+| --- | --- | --- |
+| Whole job, 977 ranks | 84.0, 84.1, 92.7 | 95.5, 78.7, 84.9 |
+| Recovering together | 66.7, 68.2, 71.6 | 72.7, 68.2, 83.1 |
+| 29 ranks | 32.5, 33.3, 34.0 | 32.6, 33.4, 31.5 |
+| Critical path, added p50 | 11.63, 15.33, 14.83 | 13.36, 11.82, 14.48 |
+| `small`, p50 | 4.20, 4.08, 4.54 | 3.86, 3.83, 4.38 |
+| Seconds that the cores waited for the host | 10, 34, 23 | 30, 3, 22 |
+
+### H: the figures of other pages, at 4ee066a
+
+| | Runs | The manual had said |
+| --- | --- | --- |
+| Seconds to name a component that never started | 0.8, 0.6, 0.7 | Within 1.0 |
+| A frozen viewer; a dead rank | 1.3, 1.2, 1.1; 1.3, 0.6, 0.6 | The same |
+| A straggler; a deadlock | 1.9, 1.7, 1.7; 2.6, 2.4, 2.5 | The same |
+| Weights from a rotated grid on one core, s; CDO | 1.90, 1.96, 1.94; 7.30, 7.36, 7.20 | 1.6; 7.8 |
+| On 16 cores | 0.99, 1.04, 1.01; 1.52, 1.58, 1.60 | |
+| Regular grids on 16 cores | 0.49, 0.50, 0.47; 0.53, 0.54, 0.55 | 0.47; 0.56 |
+| Converted over plain, 896 ranks | 1.029, 1.051, 1.034 | Under 1.05 |
+| Merged over its parts; with changing fractions | 1.249, 1.201, 1.240; 1.491, 1.471, 1.475 | 1.20; 1.55 |
+| OASIS models, 1 rank a side: ten entries; one group | 20.8, 21.2, 21.5; 9.6, 11.1, 9.5 | 20; 10 |
+| 12 ranks a side | 14.4, 18.0, 13.5; 4.3, 4.9, 4.0 | 17; 6.6 |
+
+Naming a cause and making weights are slower than the manual had said. Neither was timed beside an earlier release, so when they slowed is not known.
+On 16 cores all three pairs of grids miss that benchmark's target, twice CDO's speed. The three studies of accuracy gave the manual's figures again.
+The cost of checking for overlaps has no benchmark, and left the manual.
+
+### I: what may not get worse
+
+The cores waited 2, 19 and 17 s for the host in the turns of 8b68cd7, and 35, 16 and 79 s in those of 0.5.0.
+
+| | 8b68cd7 | 0.5.0 | Verdict |
+| --- | --- | --- | --- |
+| `small`, p50 | 4.01, 4.48, 4.01 | 12.46, 10.40, 9.43 | Better |
+| Its p99 | 5.97, 6.04, 6.46 | 19.34, 15.51, 13.76 | Better |
+| `small --tls`, p50 | 6.53, 6.72, 6.94 | 32.3, 30.4, 26.9 | Better |
+| Its p99 | 8.59, 8.70, 8.70 | 40.4, 39.5, 33.9 | Better |
+| `small --durability disk`, p50 | 37.0, 38.9, 38.1 | 37.1, 42.7, 41.8 | The same |
+| Its p99 | 64.3, 62.0, 59.5 | 63.2, 64.6, 62.1 | The same |
+| `blocks`, p50 | 53.5, 54.5, 55.4 | 79.9, 80.5, 73.7 | Better |
+| Its p99 | 62, 70, 73 | 111, 101, 98 | Better |
+| `blocks --out`, p50 | 58.2, 55.6, 59.2 | 105, 111, 113 | Better |
+| Its p99 | 69, 71, 71 | 114, 127, 155 | Better |
+| `dense`, p50 | 63.0, 67.7, 72.3 | 88.9, 92.4, 127.0 | Better |
+| Its p99 | 72, 76, 82 | 103, 105, 148 | Better |
+| `blocks --tls`, p50 | 73.1, 73.2, 76.0 | 97, 102, 105 | Better |
+| Its p99 | 88, 84, 92 | 109, 112, 116 | Better |
+| `disk`, p50 | 188, 239, 223 | 165, 215, 226 | The same |
+| Its p99 | 665, 625, 653 | 555, 510, 592 | **Worse**, by 18% |
+| One synced put of 16 kB | 2.77, 2.63, 2.17 | 2.35, 2.64, 2.13 | The same |
+| Set-up of `small`, s | 0.38, 0.43, 0.36 | 0.47, 0.33, 0.33 | 0.05 s more, but the ranges overlap |
+| Of `small --tls` | 0.41, 0.52, 0.44 | 0.46, 0.41, 0.38 | The same |
+| Of `small --durability disk` | 0.43, 0.50, 0.44 | 0.40, 0.36, 0.43 | **Worse**, by 0.04 s |
+| Of `blocks` | 1.05, 1.04, 1.04 | 2.53, 1.13, 0.94 | The same |
+| Of `blocks --out` | 1.00, 1.01, 1.09 | 1.01, 1.03, 1.06 | The same |
+| Of `dense` | 1.20, 1.28, 1.32 | 1.37, 1.30, 1.60 | The same |
+| Of `blocks --tls` | 1.21, 1.27, 1.22 | 1.18, 1.22, 1.29 | The same |
+| Of `disk` | 1.14, 1.24, 1.21 | 1.08, 1.14, 1.16 | The same |
+| A rank's growth in `small`, MB | 11.30, 11.19, 11.46 | 10.31, 10.35, 10.17 | **Worse**, by 10% |
+| In `blocks` | 7.73, 7.64, 7.86 | 8.51, 8.31, 8.42 | Better |
+| In `dense` | 6.36, 6.40, 6.35 | 6.04, 6.08, 6.00 | **Worse**, by 5% |
+
+| At 8b68cd7 alone, with 200 steps | Python | C | Fortran |
+| --- | --- | --- | --- |
+| Thin pieces | 1.93, 1.95, 1.72 | 2.03, 1.79, 1.78 | 2.08, 1.78, 1.83 |
+| Fat pieces | 8.73, 7.69, 7.77 | 8.78, 8.43, 7.87 | 9.08, 9.23, 8.91 |
+
+With fat pieces Fortran takes 1.04, 1.20 and 1.15 times as long as Python. The benchmark's limit is 1.1, which it applies only from five rounds on.
+
+### J: a node lost at peak traffic, at 887c2df
+
+| Seconds | Runs | Aim |
+| --- | --- | --- |
+| Until its shard has moved | 1.34, 1.51, 1.52 | |
+| The longest put that began before then, in ranks that are not restarted | 0.15, 2.45, 3.01 | 1: **missed** |
+| Until the last of the ocean's 384 ranks has started again | 10.86, 9.13, 8.96 | |
+| Until they have frames | 12.40, 13.24, 12.75 | |
+| The other models' longest wait | 14.08, 14.83, 14.08 | 3 beyond start and replay: **missed** |
+
+The benchmark does not set the models' own start apart. But a spare waits for 4 s of silence, which is already over the aim.
+Each run had four shard moves and four elections, and its cores waited 214 to 221 s for the host, in 90 to 100 s.
+
+`tests.chaos --halvard --hasty --failovers 1 --durability memory` gave no figure and no verdict. Each failover took about 30 s to settle at a load
+of up to 458, and our limit of 230 s ended the run after the sixth had begun.
 
 ## Sittings E and F: the step on grants
 
