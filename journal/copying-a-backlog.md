@@ -36,6 +36,27 @@ One run each, on a loaded machine. One producer rank, four brokers, and one hold
 On nine Slurm nodes at 40 Mbit/s, where a put takes about 1 s with no fault, the job now finishes. Its longest put took 2.6 s,
 with the time to notice the silent node.
 
+## Where the longest put goes
+
+The aim is 2 s. On those links a piece of 1 MB takes 0.22 s by itself. One put of 2.50 s was traced:
+
+| Part | Seconds |
+| --- | --- |
+| Noticing the silent node | 1.33 |
+| The new epoch's two rounds with the coordinator | 0.15 |
+| The state, with the last put | 0.23 |
+| The put again, beside the copy's first window of two pieces | 0.79 |
+
+So the copy now begins with a rest as long as the state took, and with its smallest window. Three runs before that gave 2.44 to 2.50 s. Runs
+after it gave 2.14, 2.15, 2.16, 2.18 and 2.39 s, and 2.88 s once, for a rank of the atmosphere. Three more, which seem to have had no put under way
+at the loss, gave under 0.8 s. The machine's load was 40 to 400.
+
+**At 40 Mbit/s the aim is still missed.** At 1 Gbit/s the same backlog gives 1.50 s, and a loss with no backlog 1.3 to 1.5 s. What is left does not
+grow with the backlog: the time to notice, and two pieces a rank on the link. Copying the last put behind too would save one of them, but the model's
+`last_put_behind` shows that this loses a step. It may be safe when near is the source, which was not tried.
+
+A model that waits for its checkpoints still waits for the whole copy at the next one: 123 s on those links.
+
 ## Wrong guesses
 
 - TCP was to share the link fairly. With windows of 16 MiB, the longest puts of two runs took 7.8 and 16 s. A window now takes about

@@ -58,9 +58,23 @@ double up.
 
 ## The first node
 
-A standby supervisor was rejected. Slurm runs the batch script on the first node, and ends or requeues the job when it gives that node up, even
-under `--no-kill`. A standby could therefore run only until `SlurmdTimeout`, 300 s by default. Nor could it run the rest of the script, which
-submits the next job.
+Slurm runs the batch script on the first node, and cannot move it. These are plain `--no-kill` jobs without Gridlink, on Slurm 22.05 with its
+default `SlurmdTimeout` of 300 s, whose first node died at 0 s.
+
+| Tried | What Slurm did |
+| --- | --- |
+| Nothing | Took the node out at 395 s. The job was still running at 1,000 s, with no script |
+| Shrink the job to its other nodes | Refused: the batch host cannot be removed |
+| Requeue | Freed the other nodes at 21 s, kept the job in `COMPLETING`, and started it at 395 s |
+| Cancel, with a successor that waits by `afternotok` | Started the successor at 495 s |
+| Submit an unrelated job | Started it at 1 s |
+
+A wrong guess: a standby supervisor was first rejected because Slurm would end the job with its first node. It does not. So a standby could
+carry the run on, but not the job: the rest of the script would never run, no next job would be submitted, and the job would have no exit
+status. It would still have to requeue at its end. It would save one wait, for one node's failures in N, and was not built.
+
+A new job would start soonest, but has another id. Jobs that depend on this one would never start, and a workflow manager would submit a second
+copy. Nor does a node know the options with which this one was submitted.
 
 So the other nodes knock at the first, about once a second between them, and requeue the job. A node that is cut off would see the same silence.
 It therefore also asks the supervisor by a file, and acts only if that goes unanswered for `timeouts.lost`, or the supervisor's lock is free.
@@ -88,5 +102,27 @@ Each is one run on simulated nodes of a heavily loaded machine, with `timeouts.l
 | The first node, frozen with its locks | Requeued after 64 s, and free after 94 s |
 | One machine under `--share`, or both holders, with no spare | Every command has ended after 62 s, or 63 s |
 
-The early requeue saves node hours, but little time: the run's stall fell only from 438 to 394 s. Slurm keeps the job in `COMPLETING` while it waits
-for the dead node. Submitting a new job instead was not tried, since a node does not know the options with which this one was submitted.
+The early requeue saves node hours, but little time: the run's stall fell only from 438 to 394 s. When an operator set the node down as soon as
+the others were free, the stall was 39 s.
+
+## What a second round of faults found
+
+The machine's load was 50 to 900 on 32 cores. The aim for a job that cannot go on is an end within 75 s.
+
+| Fault | Before | Cause | Now |
+| --- | --- | --- | --- |
+| `--share`: both holders, one of them a voter | Ended after 98 to 102 s, in four runs of five | Replacing the voter after 30 s changes the coordinator, which counted the silence from 0 | The records note each silence every 2 s. 65 and 67 s |
+| `--share`: a second voter, while a spare takes over from the first | The spare exited with 1, the others with 75 | It had yet to see a coordinator, and so waited as in a new job | 75 |
+| `--share`: a machine is cut off for 30 s as the run finishes | 75 there, 0 elsewhere | The seeds left after 5 s, and nobody else knew | The steps are saved, and the brokers then stay until it is back or counts as lost. 0 everywhere |
+| All brokers die after a component has finished | `DataLost` | Only a supervisor that saw a crash restarted finished ranks, and only its own | Any that hears of it restarts them on all machines, if every component can restart |
+| Slurm: seven nodes of nine | A stall of 32 s | The supervisor asked for losses by any broker, mostly dead ones, and so moved ranks to dead nodes | It asks by the first node's. 18 s |
+| Slurm: all but the first node | Ended after 79 to 122 s | The same. `scancel` was suspected, but took no time | 85 and 86 s, **still a miss**. The rest was not traced |
+
+A machine that stays cut off for longer than `lost` still exits with 75, since nobody is left to ask. The cost of the wait is that a finished job
+keeps its machines for up to `lost`, if one has just gone silent.
+
+These passed unchanged: a spare lost a second into its takeover (a stall of 12 s), both holders 1.3 s apart under `recover = "together"` (12 s),
+two voters 8 or 20 s apart (7 and 8 s), and two voters 0 or 3 s apart (status 75 after 70 and 71 s).
+
+One is unexplained. After the first node was lost with its far holder, the job requeued in 5 s, but Slurm kept a sound third node in `COMPLETING`.
+In two runs the job had not started again 150 s after both were set down.
