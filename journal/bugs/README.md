@@ -13,6 +13,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A get after a take-back was not synced](a-get-after-a-take-back-was-not-synced.md)
 - [A get spun for ever at the limit of open files](a-get-spun-at-the-limit-of-open-files.md)
 - [A get that raised had already filled its arrays](a-get-that-raised-had-filled-its-arrays.md)
+- [A replay that differs after a power cut is served](a-mismatching-replay-is-served.md)
 - [A large piece passed for a silent broker](a-large-piece-passed-for-silence.md)
 - [A late coordinator disowned a copy that `down` had counted](a-late-coordinator-disowned-a-copy.md)
 - [A first poll, or a put on its way, completed a deadlock](a-poll-or-a-put-on-its-way-completed-a-deadlock.md)
