@@ -124,5 +124,5 @@ keeps its machines for up to `lost`, if one has just gone silent.
 These passed unchanged: a spare lost a second into its takeover (a stall of 12 s), both holders 1.3 s apart under `recover = "together"` (12 s),
 two voters 8 or 20 s apart (7 and 8 s), and two voters 0 or 3 s apart (status 75 after 70 and 71 s).
 
-One is unexplained. After the first node was lost with its far holder, the job requeued in 5 s, but Slurm kept a sound third node in `COMPLETING`.
-In two runs the job had not started again 150 s after both were set down.
+After the first node was lost with its far holder, the job requeued in 5 s, but Slurm kept a sound third node in `COMPLETING`.
+Only a `slurmstepd` was left there, and nothing of Gridlink's. The job had not started again 150 s after both were set down, so its resuming is untried.
