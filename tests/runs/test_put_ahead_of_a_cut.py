@@ -145,3 +145,16 @@ def test_a_changed_model_may_repeat_the_kept_put_after_a_later_checkpoint(start_
     put(airs, 8, more=100.0)
     assert [sea.get("air", t)["x"].mean() for t in (6, 7)] == [8, 8]
     stop(run, *airs, sea)
+
+
+def test_the_receipt_of_a_checkpoint_that_a_close_dropped_raises(start_run):
+    airs, sea = links(run := start_run(BY_ITSELF["together"]))
+    put(airs, 0, 4)
+    taken, dropped = [air.checkpoint(6, wait=False) for air in airs]
+    put(airs[:1], 8)
+    for air in airs:
+        air.close()
+    stop(run, sea)
+    taken.wait()
+    with pytest.raises(gridlink.UsageError, match="closed"):
+        dropped.wait()
