@@ -8,8 +8,10 @@ finished code. The host had 32 cores, which others shared, at a load of 50 to 60
 | Check | Commit | Result |
 | --- | --- | --- |
 | `make model` | c7ecf728 | 218 of 218 cases |
+| The same | c5461968 | 224 passed, 0 failed |
 | `make promises`, seed 495389 | c7ecf728 | 21 of 22 runs held. The other found [a bug in the way round to a holder](rank-detours.md), now fixed |
 | `make promises`, seed 707044 | cfc03989 | 21 of 22 held. The other found [a bug in a job's start](bugs/a-broker-killed-during-the-start-ended-the-job.md), now fixed. The run that had failed before holds |
+| The same seed, after that fix | e952701d | 22 of 22 held |
 | The 32 tests of 0.5.0's open bugs that had to pass | c7ecf728 | All pass |
 | The seven acceptance stories | c7ecf728 | All hold |
 | Testers' 249 scripts | c7ecf728 | 225 hold as written, and 232 with their triggers left out. The rest are below |
@@ -18,7 +20,7 @@ finished code. The host had 32 cores, which others shared, at a load of 50 to 60
 | `make demo` on a fresh clone | a8331365 | 2.8 billion values, none wrong |
 | The demo from a wheel, with its sources gone | a8331365 | The same |
 | The suite, at a load of 390 | d78aea48 | 6,846 pass, and 2 fail. `test_a_spare_replaces_a_machine_that_the_demo_loses` timed out while it still stepped, and is unchanged. `test_starved_member.py` raced a probe that timed out, and was replaced |
-| Every release's stored runs, recordings and archives | 0a68cc01 | All 64 tests pass |
+| Every release's stored runs, recordings and archives | 0a68cc01, c5461968 | All 64 tests pass |
 | Public names and the commands' options, against 0.5.0's | 0a68cc01 | No option is gone, and no documented name but those in the upgrade steps |
 
 ## Fresh seeds
@@ -33,7 +35,7 @@ Of 20,000 seeds, with `--harsh --mixed --first 9100000` at c7ecf728, three faile
 
 At cfc03989, 1,924 more were run with `--between`, 1,001 with `--months` and 1,223 with `--mixed`, all harsh. One failed:
 9140533, in which both models had a lag of a month and `max_behind = 1`. That is a true deadlock, with no fault at all, so
-such a pair is no longer drawn.
+such a pair is no longer drawn. A second reader agreed. At e952701d, another 1,143, 513 and 831 of those kinds all passed.
 
 ## The scripts that do not hold as written
 
