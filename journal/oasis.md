@@ -171,9 +171,18 @@ Under heavy load, OASIS's spinning makes it look up to 40 times slower, so compa
 
 By a profile of a rank, this library is 15% of a step's processor time at 1 rank and 25% at 12. The rest is `Link.put` and `Link.get`.
 
+Today's code, in three rounds in turns. The machine was 79, 96 and 100% idle as they began, so the last is the fairest to OASIS.
+
+| | Gridlink | OASIS 5.2 |
+| --- | --- | --- |
+| 1 rank, ten entries | 24.7, 24.6, 21.5 | 24.8, 23.7, 17.6 |
+| 1 rank, group | 10.9, 10.9, 12.6 | 26.3, 17.9, 17.3 |
+| 12 ranks, ten entries | 12.1, 10.2, 9.7 | 4.4, 2.6, 2.6 |
+| 12 ranks, group | 5.7, 4.9, 3.4 | 6.7, 5.0, 2.3 |
+
 ### The roofline
 
-On an idle machine without OASIS, the four rows later took 21, 9.6, 14 and 4.3 ms. All else below is processor time on a machine
+On another idle machine, without OASIS, the four rows took 21, 9.6, 14 and 4.3 ms. All else below is processor time on a machine
 at a load of 40 to 400, where equal runs differ by up to half.
 
 Each map has 238,464 links. In cache, a plain C loop applies it in 0.13 or 0.18 ms, and an ocean field is copied and hashed in 0.02.
@@ -215,7 +224,8 @@ The last three are in `paths/oasis-ablations.patch`. No rank replays under a pla
 `recover = "together"` does without them, and that needs checkpoints. Another way needs a rule in `protocol/` first.
 
 A bare probe with **no brokers** took 5.1 to 5.8 ms of wall time at 1 a side, where OASIS took 23 to 35. It sends by MPI from Python, and
-sums in C (`paths/oasis-no-brokers.patch`). So Python is no bar. Its figure at 12 a side needs a quiet machine.
+sums in C (`paths/oasis-no-brokers.patch`). At 12 a side it took 0.54 to 0.58, in the three quiet rounds above. So Python is no bar.
+The probe has none of this library's checks or stages.
 
 ## What is left
 
