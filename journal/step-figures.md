@@ -1,7 +1,41 @@
 # The step's figures
 
 Each sitting was on a fresh virtual machine with 32 AMD EPYC cores. The latest come first. [Performance](../docs/performance.md)
-has the commands, and the figures of E and F. Times are in ms, and every run is given, in order. No checked value was wrong.
+has the commands, and the figures of I and later. Times are in ms, and every run is given, in order. No checked value was wrong.
+
+## The figures of 0.6.0
+
+K timed 32c2f0a and 0.5.0 in turns, and L timed ac50e4d and YAC. 0.5.0's Python ran the new `critical_path` and `working`. No turn was a warm-up.
+
+| Measure | 0.6.0 | Against | Its runs | Ratio of medians | Side by side | Must | Aim |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Whole job, 977 ranks, L | 85.7, 81.4, 73.0 | YAC | 62.8, 66.9, 54.0 | 1.30 | 1.36, 1.22, 1.35 | 0.9: **missed** | 0.5 |
+| Recovering together, L | 68.3, 59.7, 57.2 | YAC | The same | 0.95 | 1.09, 0.89, 1.06 | 0.75: **missed** | 0.5 |
+| Whole job, 29 ranks, L | 33.3, 45.5, 28.9 | YAC | 38.5, 34.2, 28.0 | 0.97 | 0.86, 1.33, 1.03 | 1.0: **not shown** | 0.75 |
+| Critical path, added p50, K | 12.30, 12.07, 12.79 | 0.5.0 | 14.88, 15.63, 17.64 | 0.79 | 0.83, 0.77, 0.73 | 0.33: **missed** | 0.15 |
+| Processor time with working models, K | 3403, 3483, 3716 | 0.5.0 | 6248, 4186, 4469 | 0.78 | 0.54, 0.83, 0.83 | 0.4: **missed** | 0.25 |
+| `blocks --out`, p50, I | 58.15, 55.63, 59.20 | `blocks` | 53.48, 54.53, 55.42 | 1.07 | 1.09, 1.02, 1.07 | 1.0: **missed** | 0.9 |
+
+In L the cores waited **668, 112** and 2 s for the host in YAC's turns, and 25, 1 and 0 s in Gridlink's. That flatters Gridlink. At 29 ranks the medians
+meet the must, but neither the quiet turn nor sitting F does. The host does not explain Gridlink's 45.5 there, and its cause was not sought.
+In K they waited 9, 10 and 42 s in the new code's turns, and 30, 17 and 63 s in those of 0.5.0.
+
+| The rest of K | 0.6.0 | 0.5.0 | Verdict |
+| --- | --- | --- | --- |
+| Critical path, added p99 | 25.9, 24.0, 26.0 | 27.4, 28.4, 32.2 | Better |
+| Overhead with working models, % | 29 ± 26, 33 ± 32, 38 ± 42 | 78 ± 94, 37 ± 31, 41 ± 39 | |
+| A step with thin pieces, in Python | 1.76, 1.64, 1.65 | 4.76, 4.88, 4.44 | Better |
+| In C | 1.82, 1.71, 1.70 | 5.06, 5.41, 4.58 | Better |
+| In Fortran | 1.78, 1.63, 1.68 | 4.70, 5.39, 4.93 | Better |
+| Killed: the stall at the first loss/the second, s | 0.31/0.33, 0.31/0.14, 0.36/0.19 | 0.41/0.27, 0.29/0.25, 0.25/0.26 | The same |
+| The longest put | 0.04/0.17, 0.27/0.07, 0.04/0.05 | | |
+| Until two copies | 0.41/0.49, 0.41/0.39, 0.41/0.17 | 0.40/0.50, 0.15/0.22, 0.17/0.20 | **Worse**, by about one poll |
+| Frozen: the stall | 1.67/1.46, 1.70/1.45, 1.56/1.32 | 1.43/1.60, 1.58/1.28, 1.61/1.80 | The same |
+| The longest put | 1.56/1.42, 1.58/0.84, 1.43/0.67 | | |
+| Until two copies | 1.58/1.61, 1.61/1.56, 1.53/1.58 | 1.50/1.60, 1.54/1.55, 1.75/1.74 | The same |
+| The median broker's peak, MiB (`broker_memory --step-seconds 0.1`) | 72, 71, 70 | 68, 70, 68 | **Worse**, by 4% |
+| An ocean rank's private memory, MB (`rank_memory small --steps 10`) | 15.1, 15.1, 15.1 | 13.9, 12.9, 12.9 | **Worse**, by 18% |
+| Of that, importing | 13.5, 13.5, 13.5 | 11.1, 9.0, 9.0 | |
 
 ## Sittings G to J: before the release of 0.6.0
 
