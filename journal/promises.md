@@ -109,3 +109,104 @@ separate machines or real grids.
 Reading a492388 found one fault, since fixed: with 100 shards or more, `saved_in` is committed before the last placements. If the
 coordinator dies in between, `down` succeeds with shards not recorded as closed. The simulator showed it with two writes to a swap,
 and no longer did once `Stopping.finish` returned after closing the shards, and not before.
+
+## The check of 0.6.0
+
+A tester who wrote none of the source made this check, with a load and a checker that share only the namespaces and loop
+disks of `tests/chaos`. [record-check.patch](record-check.patch) has their code. After `git apply`, `record-check/all.sh .`
+repeats the last table below. It needs root and 32 cores.
+
+### What is promised, and how each was checked
+
+The numbers are those of [the manual's page](../docs/promises.md). The brief's five promises are 1 to 5.
+
+| Promise | The record must show |
+| --- | --- |
+| 1. An acknowledged put is saved | A new life's `next_time` is past every acknowledged put, and past none that was never begun. Only a rewind, or a power cut with copies in memory, excuses one, back to the checkpoint. No get returns before its puts began |
+| 2. A read holds its own step, whole | Values, missing cells, fractions and window are those of the puts that `lag`, `mean` or `between` names. Masked cells hold 1e30, and the arrays of puts and frames are overwritten at once. A read made again has the same bits |
+| 3. Order, with no gap or duplicate | Every read is made. One made again has `repeated`. `next_time` passes no get that cannot have returned. A get out of order raises, as does a differing replay, and any call of a replaced life |
+| 4. A slow consumer holds its producers | When a put returns, each rank that needs it has begun the get `max_behind` reads before |
+| 5. A wait that cannot end fails | A dead producer gives `PeerLost` that names it, within 10 s after `lost`. Every other error has its documented cause. A get that timed out left `out` unchanged |
+| 6. A run resumes from its checkpoints | `restart_time` is no earlier than the last complete checkpoint or cut, and every rank had begun it. Under `together`, each read holds the version that stands in its history, and never two |
+| 8. A supervised run finishes | Steps go on and two copies are back after each round of faults. The end has status 0 and leaves no process, and no broker has a traceback |
+| The archive misses nothing | After a chain of `--for` jobs, with kills and pauses, every daily and monthly file has the last history's values |
+
+**Not checked here:** promise 7, on guests; the bound on storage, except by `tests.chaos`; slow, full and stuck disks; both holders
+lost; spares, Slurm and `recover`; interrupts; edits and branches; methods but the conservative one; merges; polygon grids; C, Fortran
+and OASIS; TLS; upgrades; separate machines. [The last check](the-last-check.md) says what else was run.
+
+### Method
+
+- **Load.** Three coupled models, a river that puts ahead, and three pure consumers: 16 ranks on five machines, or three brokers on one.
+  At Halvard's size there are 967 ranks on 60 machines, with 20 fields each way. A seed draws lags, periods, `between` rules, `max_behind`
+  and delivery. Half the gets use `out=`, a third poll, and 30% of puts do not wait. Under `together` each life puts other values.
+- **Programs.** The unchanged `gridlink broker`, `broker --share` and `run`. Each machine has a network namespace, and a disk that drops
+  unsynced writes.
+- **Faults,** up to four at once. Ranks, models, brokers and machines are killed or paused. A machine is cut off one way or both, a link is
+  cut, or the network is split. A frozen rank is replaced. There are `down`, SIGTERM and power cuts. A disk returns good, old, empty or damaged.
+- **Record.** Each rank notes every call before and after it. For each field of a frame it notes a sum with a random weight for each cell. The
+  checker imports nothing of Gridlink, and computes those sums from the recorded puts with its own geometry.
+- **Planted breaches.** 24 were planted in a sound record, one at a time, such as one cell off by 1e-6, a stale mean, a lost put, an unmarked
+  duplicate, and a put one read too far ahead. The checker named each.
+- **Walks.** One producer and one reader make one call at a time against an exact oracle, with restarts, killed brokers and rewinds in between.
+
+A rank that is killed between a get's return and its note of that cannot be told from one killed inside the get. Such a get counts as made, if its
+puts had begun.
+
+### What was found
+
+Each has a script on the real programs, which passes with its trigger left out.
+
+| Find | Promise | Outcome |
+| --- | --- | --- |
+| 1. After a power cut, a replay that raises `ReplayMismatch` is still saved and served. Two consumers read 1.0 and 2.0 for one step | 1, 3 | **Open.** It was [chosen](digests-on-disk.md), but the manual said the opposite. It is now a known issue |
+| 2. With `between`, a new life could skip gets | 3 | Fixed in 2a8da6b2, except that one skipped get may pass |
+| 3. A rewind kept the put ahead of a cut rank by rank. After one crash, a frame was half of each history, and the job exited with 0 | 6 | Fixed in c7ed3bdf |
+| 4. A power cut lost that put, after a reader had used it and made its checkpoint | 6 | The same |
+| 5. A changed model that restarted before that put got `ReplayMismatch` | 3, 6 | The same |
+| 6. Since that fix, the manual's loop cannot end a `--for` job under `together` with a `between` reader, as it lacks the last put | 8 | **Open.** It fails loudly, and the manual shows the put |
+| 7. That fix also refused a rewind to a sound cut | 6 | Fixed in e01c72fd |
+
+Random faults showed 1 and 3, and walks 5 and 7. Reading the code gave the others.
+
+Before the final code, 73 small runs had 1,676 faults and 812,566 gets, and five at Halvard's size held. Twelve small runs failed. Three
+were finds 1 and 3. The other nine were the harness's own faults:
+
+| Runs | Fault of the harness |
+| --- | --- |
+| 3 | It could not reach the brokers of `gridlink run` |
+| 2 | It did not know the `PeerLost` that tells a rank that its component is being restarted. A third, among the finds, met the `ReplayMismatch` by which a join asks for a rewind |
+| 1 | It took the rounding of float32 to be independent between cells that share a source |
+| 1 | It made a cut out of two histories' checkpoints |
+| 1 | It took a killed, unsaved put for the version that stands |
+| 1 | It drew a run file with a cycle of waits, which was rightly refused |
+
+Since find 1 is open, the load no longer tries a differing replay of a step that a power cut took. `PAST_CUTS=1` puts that back.
+
+### The final code
+
+This is 225da7b6, with seed 8050, run once on one host with 32 cores. It took 486 s.
+
+| Run | Faults | Puts | Gets | Verdict |
+| --- | --- | --- | --- | --- |
+| Halvard's size in blocks, with a machine killed and a power cut | 7 | 93,415 | 133,557 | Held |
+| Dense, synced to disk, with a machine killed | 6 | 68,525 | 96,044 | Held |
+| Dense, `together` under `--share`, with a machine killed and one rewind | 3 | 71,142 | 99,081 | Held |
+| In blocks, `together` under `--share`, with a broker and a rank killed and one rewind | 4 | 70,196 | 97,246 | Held |
+| 13 small runs, with 22 rewinds | 182 | 41,744 | 80,357 | Held |
+| `tests.chaos --halvard`, with machines killed | 3 | 51,201 | 80,987 | Held |
+| `gridlink demo --full`, 50 short steps, in blocks and dense | | | | 1,492,732,800 values each, none wrong |
+| Two chains with the archiver | 36 | | | All 186 files right |
+| Six walks | | | | Held |
+| Planted breaches | | | | 24 of 24 caught |
+| The scripts of finds 1 to 6 | | | | 2 to 5 pass. 1 and 6 still fail |
+
+Of the 506,285 gets in the first five rows, 159,441 were between puts, 77,100 were means, 273,876 had a lag, and 250,812 used `out=`.
+
+### Leads with no script
+
+- Under `recover = "alone"`, a reader without checkpoints may have read a put ahead that a power cut then takes. After `gridlink rewind`, it may not
+  go back to read the new one.
+- An archiver's rank removes its sign before it joins. If its earlier life still counts as running, another rank may take it for one in another folder.
+- `gridlink check` accepts two models with `lag = every` and `max_behind = 1` both ways. If both put before they get, they raise `Deadlock`, whose first
+  advice is to put before getting.
