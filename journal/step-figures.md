@@ -5,13 +5,15 @@ has the commands, and the figures of I and later. Times are in ms, and every run
 
 ## The figures of 0.6.0
 
-K timed 32c2f0a and 0.5.0 in turns, and L timed ac50e4d and YAC. 0.5.0's Python ran the new `critical_path` and `working`. No turn was a warm-up.
+K timed 32c2f0a and 0.5.0 in turns. L timed ac50e4d and YAC, and M 225da7b and YAC. 0.5.0's Python ran the new `critical_path` and `working`. No turn was a warm-up.
 
 | Measure | 0.6.0 | Against | Its runs | Ratio of medians | Side by side | Must | Aim |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Whole job, 977 ranks, L | 85.7, 81.4, 73.0 | YAC | 62.8, 66.9, 54.0 | 1.30 | 1.36, 1.22, 1.35 | 0.9: **missed** | 0.5 |
 | Recovering together, L | 68.3, 59.7, 57.2 | YAC | The same | 0.95 | 1.09, 0.89, 1.06 | 0.75: **missed** | 0.5 |
 | Whole job, 29 ranks, L | 33.3, 45.5, 28.9 | YAC | 38.5, 34.2, 28.0 | 0.97 | 0.86, 1.33, 1.03 | 1.0: **not shown** | 0.75 |
+| `small`, p50, M | 4.53, 4.36, 3.97 | YAC | 1.80, 1.23, 1.29 | 3.38 | 2.52, 3.54, 3.08 | 3.3: **missed**, narrowly; F met it | 1.5 |
+| `strips`, p50, M | 57.52, 59.34, 54.26 | YAC | 231.67, 225.65, 209.89 | 0.255 | 0.248, 0.263, 0.259 | 0.2: **missed** | 0.12 |
 | Critical path, added p50, K | 12.30, 12.07, 12.79 | 0.5.0 | 14.88, 15.63, 17.64 | 0.79 | 0.83, 0.77, 0.73 | 0.33: **missed** | 0.15 |
 | Processor time with working models, K | 3403, 3483, 3716 | 0.5.0 | 6248, 4186, 4469 | 0.78 | 0.54, 0.83, 0.83 | 0.4: **missed** | 0.25 |
 | `blocks --out`, p50, I | 58.15, 55.63, 59.20 | `blocks` | 53.48, 54.53, 55.42 | 1.07 | 1.09, 1.02, 1.07 | 1.0: **missed** | 0.9 |
@@ -36,6 +38,15 @@ In K they waited 9, 10 and 42 s in the new code's turns, and 30, 17 and 63 s in 
 | The median broker's peak, MiB (`broker_memory --step-seconds 0.1`) | 72, 71, 70 | 68, 70, 68 | **Worse**, by 4% |
 | An ocean rank's private memory, MB (`rank_memory small --steps 10`) | 15.1, 15.1, 15.1 | 13.9, 12.9, 12.9 | **Worse**, by 18% |
 | Of that, importing | 13.5, 13.5, 13.5 | 11.1, 9.0, 9.0 | |
+
+| The rest of M | 0.6.0 | YAC |
+| --- | --- | --- |
+| `small`: p99; set-up, s | 6.42, 6.06, 5.81; 0.44, 0.44, 0.34 | 2.74, 2.00, 2.83; 1.38, 0.97, 1.01 |
+| `strips`: p99; set-up, s | 63.0, 70.0, 56.9; 1.08, 1.08, 0.93 | 290, 235, 240; 29.9, 21.0, 19.2 |
+| Seconds that the cores waited for the host | 17, 2, 0 | 25, 13, 2 |
+
+One rewind took 1.20 s stopped, and 1.54 s through brokers just started. The p50 of 11 exchanges was 39 before it and **221 after** (quartiles 59 and 389),
+with only 4% more processor time. F saw no such rise. It was not repeated, and its cause is not known.
 
 ## Sittings G to J: before the release of 0.6.0
 
