@@ -45,6 +45,9 @@ In K they waited 9, 10 and 42 s in the new code's turns, and 30, 17 and 63 s in 
 | `strips`: p99; set-up, s | 63.0, 70.0, 56.9; 1.08, 1.08, 0.93 | 290, 235, 240; 29.9, 21.0, 19.2 |
 | Seconds that the cores waited for the host | 17, 2, 0 | 25, 13, 2 |
 
+M's exchanges were about a fifth slower than F's, so the two commits then took turns on one machine, which was noisy. No slowing showed. `small` took 6.55, 5.37 and 4.54
+at 41368e1, and 5.81, 4.90 and 4.28 at 225da7b. `strips` took 75.6, 66.5 and 58.0, and 69.9, 61.3 and 60.2.
+
 One rewind took 1.20 s stopped, and 1.54 s through brokers just started. The p50 of 11 exchanges was 39 before it and **221 after** (quartiles 59 and 389),
 with only 4% more processor time. F saw no such rise. It was not repeated, and its cause is not known.
 
