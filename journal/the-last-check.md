@@ -105,3 +105,12 @@ These were changed later.
 The known issues' expected failures were not strict, since three were races against a wait of some seconds. Those waits
 now last until the bug shows, and all are strict. Four entries had no test, and now have one. The failures on 1,000
 machines still have none.
+
+## Two late results
+
+Of two runs of the whole suite on the final source, one failed `test_no_machine_exits_with_0_if_the_last_rank_never_finishes[given up]`.
+The brokers stopped 0.35 s after the lost machine's shards had moved, and all three machines exited with 1 instead of 75. The stop's note had `cut_short`,
+but neither `lost` nor `failed`. Who asked for that stop was not found. The test is unchanged.
+
+`python -m tests.chaos --halvard --hasty --failovers 1` gave no verdict in two runs, which were ended after 230 and 420 s. In the second, its sixth fault came after
+about 140 s, and nothing more was printed. Whether it hung is not known.
