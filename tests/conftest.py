@@ -20,8 +20,11 @@ providers._get_local_constants = providers.Constants
 @pytest.fixture(autouse=True)
 def _outside_any_run(monkeypatch):
     """Tests behave the same inside a batch job or a shell that has joined a run."""
+    from gridlink.wire.folder import OTHER_JOBS
+
     for name in list(os.environ):
         if name.startswith("SLURM_") or name in (
+            *OTHER_JOBS,
             "GRIDLINK_RUN",
             "GRIDLINK_RANK",
             "GRIDLINK_BROKER",

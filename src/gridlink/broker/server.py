@@ -37,7 +37,7 @@ from gridlink.wire import sockets, transport
 from gridlink.wire.body import Body
 from gridlink.wire.courier.core import Courier
 from gridlink.wire.env import Peer, Pool
-from gridlink.wire.folder import FORMAT, BrokerInfo, RunFolder, local_address, slurm_job
+from gridlink.wire.folder import FORMAT, BrokerInfo, RunFolder, local_address, scheduler_job
 from gridlink.wire.identity import Identity
 from gridlink.wire.inbox import Inbox
 from gridlink.wire.lines import Writer
@@ -94,7 +94,7 @@ def serve(
         share=share,
         domain=domain,
         started=time.time(),
-        job=slurm_job(),
+        job=scheduler_job(),
         identity=identity,
         protocol=PROTOCOL,
     )

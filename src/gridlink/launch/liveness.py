@@ -7,7 +7,7 @@ import subprocess
 from collections.abc import Sequence
 
 from gridlink.launch import locks
-from gridlink.wire.folder import BrokerInfo, RunFolder, slurm_job
+from gridlink.wire.folder import BrokerInfo, RunFolder, scheduler_job
 
 _ENDED = re.compile(
     "BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|TIMEOUT"
@@ -33,7 +33,7 @@ def _lock_is_free(folder: RunFolder, card: BrokerInfo) -> bool:
 def _job_has_ended(job: str) -> bool:
     """Slurm forgets a job some minutes after its end. Any other failure proves nothing."""
     cluster, _, number = job.rpartition("/")
-    if not number.isdecimal() or job == slurm_job():
+    if not number.isdecimal() or job == scheduler_job():
         return False
     if cluster != os.environ.get("SLURM_CLUSTER_NAME", ""):
         return False

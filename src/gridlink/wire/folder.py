@@ -32,6 +32,8 @@ from gridlink.wire.seating import Voter
 FORMAT = 4
 """Format 3 has no changeovers, and no `storage.recover`. Those before it have no identity or
 digest, and in format 1 no value in etcd is deflated."""
+OTHER_JOBS = ("PBS_JOBID", "LSB_JOBID", "FLUX_JOB_ID")
+"""The variables by which schedulers other than Slurm name a job."""
 _DIGEST = b',"digest":"'
 _NOWHERE = Path("/proc/removed")
 """Nothing is there, and nothing can be made there."""
@@ -83,7 +85,7 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
     started: float = 0.0
     """By its machine's clock. It only settles which of two lives that both enlist is heard."""
     job: str = ""
-    """The Slurm job that it runs in, if any."""
+    """The scheduler's job that it runs in, if any."""
     identity: Identity = Identity()
     """As its disk was stamped when it started."""
     protocol: int = 0
@@ -104,10 +106,11 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
         return int(count) if count.isdecimal() else 0
 
 
-def slurm_job() -> str:
-    """This process's, as `cluster/id`."""
-    number = os.environ.get("SLURM_JOB_ID")
-    return f"{os.environ.get('SLURM_CLUSTER_NAME', '')}/{number}" if number else ""
+def scheduler_job() -> str:
+    """This process's, if any. Slurm's is `cluster/id`."""
+    if number := os.environ.get("SLURM_JOB_ID"):
+        return f"{os.environ.get('SLURM_CLUSTER_NAME', '')}/{number}"
+    return next((f"{name}={os.environ[name]}" for name in OTHER_JOBS if os.environ.get(name)), "")
 
 
 def local_address(life: int) -> str:

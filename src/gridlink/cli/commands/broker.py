@@ -69,6 +69,7 @@ def command(
         parse_share,
         stand_by,
     )
+    from gridlink.launch.resume import tell_of_syncing
     from gridlink.launch.supervision import chain
     from gridlink.plan.vectors_and_totals import why_no_shares
     from gridlink.util.logs import log_as_broker
@@ -94,6 +95,8 @@ def command(
     addresses = seeds.replace(",", " ").split()
     unused = not place.manifest_file.exists()
     config = broker_setup.settle(run, place, config, addresses, token_file, bool(machine))
+    if config.seed is not None:
+        tell_of_syncing(run)
 
     def run_share() -> int:
         own = stand_by(run, place, config, unused, length) if share == SPARE else (config, False)

@@ -27,7 +27,7 @@ from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.node_notes import NodeNotes, measure_memory
 from gridlink.launch.supervisor import TICK, on_stop_signals
 from gridlink.util.logs import open_log
-from gridlink.wire.folder import RunFolder, slurm_job
+from gridlink.wire.folder import RunFolder, scheduler_job
 
 _KNOCK_SECONDS = 2.0
 _RAREST_LOOK = 60.0
@@ -88,7 +88,7 @@ def _keep(
 
     def is_replaced() -> bool:
         card = folder.card(config.name)
-        return card is not None and card.machine != config.machine and card.job == slurm_job()
+        return card is not None and card.machine != config.machine and card.job == scheduler_job()
 
     if not wanted():
         return True

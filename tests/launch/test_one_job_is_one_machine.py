@@ -1,0 +1,51 @@
+"""A scheduler ends all of a job's brokers at once, so its puts must be on disk."""
+
+import pytest
+
+from gridlink.client import admin
+from tests.harness import PATIENCE
+from tests.launch.runs import coupled
+from tests.launch.test_slurm import submit  # noqa: F401
+from tests.runs.stories import GRID, check, pair, put
+
+
+@pytest.mark.parametrize("variable", ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "FLUX_JOB_ID"])
+@pytest.mark.parametrize("durability", ["auto", "memory"])
+def test_puts_outlive_all_the_brokers_of_a_job(start_run, monkeypatch, variable, durability):
+    monkeypatch.setenv(variable, "17")
+    run = start_run(f'storage.durability = "{durability}"\n' + pair())
+    put(run.join("ocean", grid=GRID), 0, 10)
+    for name in (brokers := list(run.broker_processes())):
+        run.pause_broker(name)
+    run.kill_broker(*brokers)
+    run.up()
+    with run.join("ocean", grid=GRID) as ocean, run.join("air", grid=GRID) as air:
+        assert ocean.next_time("out") == 20
+        for t in (0, 10):
+            check(air.get("ocean", t), t)
+
+
+def test_a_run_that_recovers_together_is_not_synced(start_run, monkeypatch):
+    monkeypatch.setenv("PBS_JOBID", "17.server")
+    every = {"checkpoint_every": 100}
+    run = start_run('storage.recover = "together"\n' + pair(every, every))
+    put(run.join("ocean", grid=GRID), 0)
+    assert [p.durable for p in admin.browse(run.folder, PATIENCE).placements.values()] == [False]
+
+
+def test_a_killed_srun_loses_no_put(start_run, submit):  # noqa: F811
+    run = start_run(coupled(checkpoints=True, ranks=1), up=False)
+    (run.path / "hold-ocean-7").touch()
+    steer = """
+        until [ -e ocean.0.held ]; do sleep 0.1; done
+        for pid in $(ip netns pids node1); do
+            [ "$(cat /proc/$pid/comm)" = srun ] && grep -q slurm.node /proc/$pid/cmdline && break
+        done
+        kill -KILL $pid
+        while squeue --noheader --jobs=1 --states=running | grep -q .; do sleep 0.1; done
+        exit
+    """
+    submit(run, steer=steer).result()
+    assert "Each put is synced to disk" in (run.path / "slurm-1.out").read_text()
+    run.up().holders("ocean")
+    assert [r.outputs for r in run.status().ranks if r.component == "ocean"] == [{"state": 7}]
