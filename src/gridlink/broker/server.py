@@ -70,10 +70,11 @@ def serve(
     share: str = "",
     domain: str = "",
     terms: Mapping[str, str] | None = None,
+    grace: float = 0.0,
 ) -> RunRecord:
     """Be a broker until the run stops or SIGTERM comes, and give what it last knew of the run.
 
-    It also leaves as soon as `why_leave` gives a reason.
+    It also leaves as soon as `why_leave` gives a reason. After SIGTERM it serves on for `grace`.
     """
     _tune_process()
     try:
@@ -103,13 +104,16 @@ def serve(
     if card.cores < 1:
         # With more brokers than cores, each had better wait its turn and then find several
         # messages, than wake to cold caches for each one.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        with suppress(PermissionError):  # Only root may leave SCHED_IDLE.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     with listener, sockets.listen(local_address(card.life)) as local:
         server = Server(folder, card, store, ended, terms)
         for sock in (listener, local):
             server.listen(sock)
         for number in (signal.SIGTERM, signal.SIGINT):
             server.poller.on_signal(number, server.node.terminate)
+        if grace:
+            server.poller.on_signal(signal.SIGTERM, partial(server.node.linger, grace))
         folder.post(card)
         server.mind_folder(why_leave)
         gc.freeze()

@@ -164,6 +164,13 @@ def losses(folder: RunFolder, timeout: float, via: BrokerInfo | None = None) -> 
     return found
 
 
+def judge_exits(
+    folder: RunFolder, request: m.JudgeExits, timeout: float, via: BrokerInfo | None
+) -> m.ExitVerdict:
+    verdict: m.ExitVerdict = _ask(folder, request, timeout, via)
+    return verdict
+
+
 def roll_back(folder: RunFolder, generation: int, timeout: float) -> None:
     _ask(folder, m.RollBack(1, generation), timeout)
 

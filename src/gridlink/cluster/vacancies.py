@@ -4,6 +4,7 @@ A silence is only reported. A spare gets a name, which ends that broker's life, 
 no shard's last copy, or once the spare has seen it dead and has its disk.
 """
 
+from gridlink.cluster.diagnosis.status import is_unfinished
 from gridlink.cluster.membership import TICK, BrokerRecord, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.placement import can_replace
@@ -43,6 +44,14 @@ class Vacancies:
             )
             for record in records
         ]
+
+    def complete(self, losses: m.Losses) -> m.Losses:
+        view, brokers = self._view, self._brokers
+        live = [(broker, brokers.known[broker.holder.name]) for broker in brokers.live()]
+        losses.ending = [record.card for broker, record in live if broker.health.ending]
+        losses.working = view.run.waking or any(is_unfinished(view, each) for _, each in live)
+        losses.missing, losses.unstarted = self._registry.missing(), self._unstarted()
+        return losses
 
     def note_silences(self) -> None:
         """No wait lasts beyond `lost`, so the note then stops changing."""
@@ -90,12 +99,16 @@ class Vacancies:
         cards = [record.card for record in self._of_this_job()]
         if not (view.placements or offer.unused or not all(card.seed for card in cards)):
             return []
-        taken = {card.share for card in cards} | {
+        taken = {
             share
             for share, (spare, since) in self._promised.items()
             if spare != offer.spare and brokers.ticks - since < patience
         }
-        count = max((card.machines for card in cards), default=0)
+        return [share for share in self._unstarted() if share not in taken]
+
+    def _unstarted(self) -> list[str]:
+        cards = [record.card for record in self._of_this_job()]
+        count, taken = max((card.machines for card in cards), default=0), {c.share for c in cards}
         return [share for index in range(count) if (share := f"{index}/{count}") not in taken]
 
     def _of_this_job(self) -> list[BrokerRecord]:

@@ -22,6 +22,7 @@ from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch import locks, map_digests, stop_note
 from gridlink.launch.liveness import ended
+from gridlink.launch.strays import kill_tasks_of
 from gridlink.util.durable import sync_folder
 from gridlink.util.logs import log_as_broker
 from gridlink.wire import stamp
@@ -49,6 +50,10 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
     domain: str = ""
     keeper: int = 0
     """Its parent's pid, if that is to stop it when their standard input ends."""
+    supervisor: int = 0
+    """Its parent's pid, if that runs the machine's ranks. Without it, the machine is lost."""
+    grace: float = 0.0
+    """Seconds for which it serves on after SIGTERM, which a scheduler sends to a whole job."""
 
     def serve(
         self,
@@ -83,6 +88,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
                 domain=self.domain,
                 terms=_terms(folder),
                 ended=ended,
+                grace=self.grace,
             )
             if run.stopping and not self.shared_host:  # `down` may have been given another folder.
                 stop_note.write(folder, stop_note.of(run))
@@ -248,11 +254,21 @@ def _end_if_forsaken(keeper: int) -> None:
     os.kill(os.getpid(), signal.SIGTERM)
 
 
+def _end_with(supervisor: int, folder: str) -> None:
+    """Nobody would tell of its ranks' exits, and a spare is about to start their next lives."""
+    while os.getppid() == supervisor:
+        time.sleep(0.2)
+    kill_tasks_of(supervisor, folder)
+    os.kill(os.getpid(), signal.SIGTERM)
+
+
 if __name__ == "__main__":
     log_as_broker()
     own = msgspec.json.decode(sys.argv[2], type=BrokerConfig)
     if own.keeper:
         threading.Thread(target=_end_if_forsaken, args=[own.keeper], daemon=True).start()
+    if own.supervisor:
+        threading.Thread(target=_end_with, args=[own.supervisor, sys.argv[1]], daemon=True).start()
     try:
         own.serve(RunFolder(sys.argv[1]))
     except (GridlinkError, OSError) as error:

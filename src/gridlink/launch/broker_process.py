@@ -1,6 +1,7 @@
 """A broker as a child process that is restarted when it crashes."""
 
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -60,9 +61,14 @@ class BrokerProcess:
         """Give the broker its time to end. False if it has not."""
         return local.await_writers(self._folder, lambda: self.running)
 
+    def warn(self) -> None:
+        """Pass SIGTERM on, and let the broker have its `grace`."""
+        self._process.terminate()
+        self.wait()
+
     def stop(self) -> bool:
         """False if it had to be killed."""
-        self._process.terminate()
+        self._process.send_signal(signal.SIGINT if self._config.grace else signal.SIGTERM)
         if not (ended := self.wait()):
             self._process.kill()
             self._process.wait()

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from gridlink.errors import GridlinkError
 from gridlink.launch.tasks import Task
-from gridlink.wire.status import Status
+from gridlink.wire.status import RankStatus, Status
 
 _SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
 _OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)\))?")
@@ -37,6 +37,10 @@ class Crash:
     """The name of the error that it died of, if no restart can cure that. See `diagnosed`."""
     doubtful: bool = False
     """Whether only its output tells of that error, and its ranks have made later calls."""
+    verdict: str = ""
+    """Why the coordinator takes it for a crash, if its status does not show one."""
+    place: str = ""
+    """Where the first of its ranks to fail had come to, if the run can say."""
 
     @property
     def complaint(self) -> str:
@@ -51,6 +55,8 @@ class Crash:
         return signal.Signals(number) if number in list(signal.Signals) else None
 
     def __str__(self) -> str:
+        if self.verdict:
+            return f"{self.task} {self.verdict}"
         if self.killer:
             return f"{self.task} was killed by {self.killer.name}"
         return f"{self.task} exited with status {self.status}"
@@ -70,6 +76,7 @@ def diagnosed(crash: Crash, output: str, status: Status | None) -> Crash:
         partings = {rank.parting for rank in ranks if rank.state != "absent"}
         reached = min((rank.time or 0 for rank in ranks), default=0)
         checkpoint = next(c.restart_time for c in status.components if c.name == task.component)
+        crash = replace(crash, place=f"{checkpoint} {_place(ranks)}")
     if told := partings.intersection(_INCURABLE):
         return replace(crash, error=max(told))
     if task.rank is not None:
@@ -82,6 +89,13 @@ def diagnosed(crash: Crash, output: str, status: Status | None) -> Crash:
         return crash
     name, time = ahead[-1]
     return replace(crash, error=name, doubtful=bool(time) and reached > int(time))
+
+
+def _place(ranks: list[RankStatus]) -> str:
+    """Its first unsaved put would not do, since that stands still all through a replay."""
+    joined = (rank for rank in ranks if not (rank.replaced or rank.state == "absent"))
+    first = max(joined, key=lambda rank: (rank.state != "closed", rank.away), default=None)
+    return f"{first.time} {first.inputs}" if first else "start"
 
 
 def root_cause(fatal: Crash, crashes: Sequence[Crash]) -> Crash:

@@ -46,6 +46,8 @@ class Launcher(ABC):
     def __init__(self, run: RunSpec, folder: RunFolder) -> None:
         self.run = run
         self.folder = folder
+        self.must_close: list[str] = []
+        """As in `JudgeExits`."""
         folder.outwait_outages()
         self.news: SimpleQueue[None] = SimpleQueue()
         """Any thread or signal handler may wake the supervisor by this."""
@@ -96,6 +98,13 @@ class Launcher(ABC):
         word = m.Exited(1, self.ranks(tasks), self._id, next(self._numbers))
         admin.tell(self.folder, word, timeout, self._via)
 
+    def judge_exits(self, tasks: Iterable[Task], timeout: float) -> m.ExitVerdict:
+        request = m.JudgeExits(1, self.ranks(tasks), self.must_close)
+        return admin.judge_exits(self.folder, request, timeout, self._via)
+
+    def losses(self, timeout: float) -> m.Losses:
+        return admin.losses(self.folder, timeout, self._via)
+
     def ranks(self, tasks: Iterable[Task]) -> dict[str, list[int]]:
         ranks: dict[str, list[int]] = {}
         for task in tasks:
@@ -128,6 +137,10 @@ class Launcher(ABC):
 
     def look_for_losses(self) -> None:  # noqa: B027
         """Find out whether a task that has just ended did so with its node. Raises if it cannot."""
+
+    def is_in_doubt(self, task: Task) -> bool:
+        """Whether one of its machines may be going down, which would explain any exit."""
+        return False
 
     def await_machines(self) -> None:  # noqa: B027
         """Return once no task would start on a missing machine. `why_leave` is called meanwhile."""

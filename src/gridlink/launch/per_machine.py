@@ -1,6 +1,7 @@
 """One machine's share of a run: its broker and its ranks, which a spare can take over."""
 
 import logging
+import os
 import re
 import secrets
 import socket
@@ -30,7 +31,7 @@ from gridlink.launch.supervision.end_watch import EndWatch
 from gridlink.launch.supervision.quorum_watch import QuorumWatch
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import BrokerInfo, RunFolder
-from gridlink.wire.messages import Absence
+from gridlink.wire.messages import Absence, Losses
 from gridlink.wire.records import ENDED, REWINDS
 from gridlink.wire.status import Status
 
@@ -124,7 +125,7 @@ class PerMachineLauncher(Launcher):
     def __init__(self, run: RunSpec, folder: RunFolder, config: BrokerConfig, heir: bool) -> None:
         """An heir has taken the share over from a lost machine."""
         super().__init__(run, folder)
-        self._config, self.heir = config, heir
+        self._config, self.heir = replace(config, supervisor=os.getpid()), heir
         self._index, _ = parse_share(config.share)
         self._blamed = config.machine
         self.has_lost_machine = False
@@ -133,7 +134,7 @@ class PerMachineLauncher(Launcher):
         self._components = {task.component for task in self.tasks()}
         self._heard_restarts: dict[str, int] = {}
         self._ended = threading.Event()
-        self._next_look = 0.0
+        self._began, self._next_look = time.monotonic(), 0.0
         self._idle_since = inf
         """When this machine first saw that no rank runs."""
         self._told: tuple[int, dict[str, int]] | None = None
@@ -206,13 +207,23 @@ class PerMachineLauncher(Launcher):
                     f"for {absence.seconds:.0f} s, and no spare has taken its place."
                 )
             time.sleep(_LOOK_SECONDS)
+        if machine := self._never_came(self.run.lost):
+            self._blamed = machine
+            raise MachineLost(f"The machine {machine} has not come, and no spare has either.")
+
+    def _never_came(self, timeout: float) -> str:
+        losses = replace(admin.losses(self.folder, timeout), absent=[])
+        if not losses.unstarted or time.monotonic() < self._began + self.run.lost:
+            return ""
+        return self._with_absent_ranks(admin.status(self.folder, self.run.lost), losses)
 
     def why_leave(self, failing: bool = False) -> str:
         if not (failing and self._blamed == self._config.machine and self._broker_process.running):
             return ""
         with suppress(GridlinkError):
-            if absence := self._missed(_GLANCE):
-                self._blamed = absence.card.machine
+            absence = self._missed(_GLANCE)
+            if machine := absence.card.machine if absence else self._never_came(_GLANCE):
+                self._blamed = machine
                 return f"since the job has lost machine {self._blamed}"
         return ""
 
@@ -430,7 +441,11 @@ class PerMachineLauncher(Launcher):
         """A status keeps a large run's coordinator busy for seconds, so it only has to confirm."""
         running = admin.progress(self.folder, via=self._card).running
         self._unanswered_knocks.clear()  # There is a coordinator, perhaps this very seed.
-        states, lost = ({"running"}, "") if self.run.components.keys() & running else self._states()
+        losses, specs = admin.losses(self.folder, self.run.lost, self._card), self.run.components
+        is_busy = losses.working or any(
+            name in specs and not specs[name].command for name in running
+        )
+        states, lost = ({"running"}, "") if is_busy else self._states(losses)
         if states - {"closed", "lost"}:
             self._idle_since = inf
             return
@@ -447,10 +462,11 @@ class PerMachineLauncher(Launcher):
         admin.stop(self.folder, via=card, keep_status=keep_status, failed=failed, finished=finished)
         self.await_stop()
 
-    def _states(self) -> tuple[set[str], str]:
+    def _states(self, losses: Losses) -> tuple[set[str], str]:
         """Of the run file's ranks and of unfinished machines; and one such machine that is lost.
 
-        A detached rank need not join. One that exited without a close looks lost too.
+        Neither a launched rank nor a detached one need join. One that exited without a close
+        looks lost too.
         """
         asked = time.monotonic()
         admin.keep(self.folder, status := admin.status(self.folder, via=self._card))
@@ -463,9 +479,24 @@ class PerMachineLauncher(Launcher):
             for rank in status.ranks
             if rank.component in self.run.components
             and not (rank.state in ("absent", "lost") and rank.component in detached)
+            and not (rank.state == "absent" and self.run.components[rank.component].command)
         }
         lost = next((b.machine for b in unfinished if b.state == "down"), "")
-        return states, lost or ("" if states - {"closed", "lost"} else self._given_up(status))
+        if not (lost or states - {"closed", "lost"}):
+            lost = self._with_absent_ranks(status, losses) or self._given_up(status)
+        return states, lost
+
+    def _with_absent_ranks(self, status: Status, losses: Losses) -> str:
+        """A machine that has not come, or was given up, before some rank of its had joined."""
+        detached = {component.name for component in status.components if component.detached}
+        ranks = (r for r in status.ranks if r.state == "absent" or r.replaced)
+        absent = {(rank.component, rank.rank) for rank in ranks if rank.component not in detached}
+        machines = {share: f"with --share {share}" for share in losses.unstarted}
+        machines |= {e.card.share: e.card.machine for e in losses.absent if not e.drained}
+        for share in filter(None, machines):
+            if any((task.component, task.rank) in absent for task in self._tasks_of(share)):
+                return machines[share]
+        return ""
 
     def _given_up(self, status: Status) -> str:
         """A machine that `drain --lost` has written off, if some rank's exit was never reported."""

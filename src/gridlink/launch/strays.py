@@ -1,6 +1,7 @@
 """A task's descendants that have left its process group, as `timeout` and MPI's ranks do."""
 
 import os
+import secrets
 import signal
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
@@ -66,6 +67,21 @@ def kill_orphans(starts: Collection[str]) -> None:
     for process in all_processes() if starts else ():
         with suppress(psutil.Error, OSError):
             if os.getsid(process.pid) == session and process.environ().get(START) in starts:
+                process.kill()
+
+
+def new_start() -> str:
+    return f"{os.getpid()}-{secrets.token_hex(8)}"
+
+
+def kill_tasks_of(supervisor: int, folder: str) -> None:
+    """All that a supervisor with this pid has started for the run in this folder."""
+    for process in all_processes():
+        with suppress(psutil.Error):
+            own = process.environ()
+            if own.get("GRIDLINK_RUN") == folder and own.get(START, "").startswith(
+                f"{supervisor}-"
+            ):
                 process.kill()
 
 

@@ -2,7 +2,6 @@
 
 import locale
 import os
-import secrets
 import signal
 import subprocess
 import sys
@@ -15,7 +14,7 @@ from pathlib import Path
 from gridlink.client.net.discovery import ONE_RANK, RANK_VARIABLES, STARTED_BY, launcher_ranks
 from gridlink.config.spec import ComponentSpec
 from gridlink.launch.commands import starts
-from gridlink.launch.strays import START, Strays, kill_orphans
+from gridlink.launch.strays import START, Strays, kill_orphans, new_start
 from gridlink.upgrade import EARLIER_GRIDS
 from gridlink.util.logs import open_log, tail
 from gridlink.wire.folder import RunFolder
@@ -109,7 +108,7 @@ class TaskProcess:
     ) -> None:
         self.task = task
         self.log = folder.log_file(f"{task.component}.{'all' if task.rank is None else task.rank}")
-        self.start_id = secrets.token_hex(8)
+        self.start_id = new_start()
         who = {"GRIDLINK_COMPONENT": task.component, START: self.start_id}
         if task.rank is not None:
             who["GRIDLINK_RANK"] = str(task.rank)

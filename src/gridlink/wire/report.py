@@ -123,6 +123,8 @@ class Health(Struct, array_like=True):
     disk_free: int = 0
     disk_error: str = ""
     votes: bool | None = None
+    ending: bool = False
+    """It has had SIGTERM, and serves on for a moment so that the run can stop in good order."""
 
 
 def _waits(ranks: Iterable[RankReport]) -> list[Wait]:

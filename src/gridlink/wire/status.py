@@ -76,6 +76,10 @@ class RankStatus(Struct, kw_only=True):
     """Of its last put or get."""
     one_copy: dict[str, tuple[int, int]] = {}
     """By output, the times of the first and the last put that a new holder has yet to copy."""
+    away: float = 0.0
+    """Seconds since its process left its brokers, if they saw that."""
+    replaced: bool = False
+    """Its supervisor has ended this life, and the next has yet to join."""
 
 
 class InputStatus(Struct, kw_only=True):

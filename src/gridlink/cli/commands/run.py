@@ -119,6 +119,7 @@ def command(
             )
         else:
             launcher = LocalLauncher(run, place, brokers, simulate_machines, redecompose, remask)
+        launcher.must_close = list(described.models)
         typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)
         echo = None if quiet else typer.echo
         with recording(RunHandle(place)):

@@ -169,6 +169,8 @@ class WaitCollector:
         self._calm = bool(roots) and all(root.kind in _CALM for root in roots)
         self._still_rest = 0.0 if partial else self._rest_if_still(roots, findings)
         if not partial:
+            gone = (findings.ranks.get((r.component, r.rank)) for r in roots if r.kind == "lost")
+            self._registry.note_awaited(filter(None, gone), findings.ranks)
             self._announce(roots, causes, answers)
         inquirers, self._inquirers = self._inquirers, []
         if inquirers:

@@ -108,7 +108,8 @@ class RootCauseClassifier:
             state = "has closed, though no checkpoint of its component can be complete without it"
         spec, report = self._view.spec, self._ranks[key]
         # A new job may have begun, in which it is yet to join.
-        error, most = ("PeerStalled", spec.stalled) if report.is_old else ("PeerLost", spec.lost)
+        may_pass = report.is_old or self._registry.is_leaving(*key, report.life)
+        error, most = ("PeerStalled", spec.stalled) if may_pass else ("PeerLost", spec.lost)
         left = most - min(waited, report.away or report.idle)
         if self._is_an_unread_stand_in(coupling.producer):
             left = 0

@@ -35,7 +35,7 @@ def overview(
     absent = set(awaited(view, brokers))
     for broker in status.brokers:
         broker.awaited = broker.name in absent
-        broker.unfinished = _unfinished(view, brokers.known[broker.name])
+        broker.unfinished = is_unfinished(view, brokers.known[broker.name])
     holders = {
         shard: [holder.name for holder in placement.whole if brokers.alive(holder)]
         for shard, placement in view.placements.items()
@@ -51,6 +51,8 @@ def overview(
             _rank(name, rank, holders.get(known.shards[rank]), known.lives[rank], report)
             for rank, report in enumerate(reports)
         ]
+        for each in ranks:
+            each.replaced = registry.is_replaced(name, each.rank, each.life)
         status.ranks += ranks
         inputs = [] if spec.outputs else [c for c in view.couplings.values() if c.consumer == name]
         times = [_time(report, inputs) for report in reports if report and report.time is not None]
@@ -82,7 +84,7 @@ def progress(view: ClusterMetadata, brokers: Membership) -> ProgressSummary:
     return ProgressSummary.of(running, (pair for part in parts for pair in part.unput.items()))
 
 
-def _unfinished(view: ClusterMetadata, record: BrokerRecord) -> bool:
+def is_unfinished(view: ClusterMetadata, record: BrokerRecord) -> bool:
     """A restart that another machine has called for takes its finish back."""
     if not record.card.share or record.generation < view.run.generation or record.given_up:
         return False
@@ -143,6 +145,7 @@ def _rank(
         parting=report.exit_cause.kind if report.exit_cause else "",
         time=report.time,
         one_copy=report.one_copy,
+        away=report.away or 0.0,
     )
 
 

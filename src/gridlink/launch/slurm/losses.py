@@ -48,10 +48,12 @@ class Losses:
         self._homes: dict[str, str] = {}
         """By broker, the node that runs it, or is about to."""
         self._absent: list[Absence] = []
+        self._ending: set[str] = set()
+        """The nodes whose brokers have had SIGTERM, and will be missing in a moment."""
         self._dead: set[int] = set()
         self._offered: set[int] = set()
         """The absent lives whose places the coordinator lets others take."""
-        self._seed_silence = 0.0
+        self._seed_silence = self._asked = 0.0
         self._told: set[str] = set()
         self._planned: dict[str, int] = {}
         """The memory that a node needs, once the ranks that it was given have grown."""
@@ -77,6 +79,14 @@ class Losses:
     def struck(self) -> list[str]:
         """The components with ranks on a missing node."""
         return sorted({name for node in self._missing() for name in self._steps.running_on(node)})
+
+    def in_doubt(self) -> set[str]:
+        """The components with ranks on a node that is missing or going down."""
+        nodes = (*self._ending, *self._missing())
+        return {name for node in nodes for name in self._steps.running_on(node)}
+
+    def refresh(self) -> None:
+        self._look(self._patience, self.seed)
 
     def await_nodes(self) -> None:
         """Another thread must make the `moves` meanwhile."""
@@ -106,6 +116,8 @@ class Losses:
 
     def _hindrance(self, patience: float) -> str:
         first, text = self._job.nodes[0], "since the job has lost a node"
+        if ending := self._ending if not patience else self._ending & {first}:
+            return f"since the job's processes on {min(ending)} have been told to end"
         if first in self.removed or self._seed_silence > patience:  # as under salloc
             return f"{text}, {first}, which ran the coordinator"
         for node, absences in sorted(self._missing().items()):
@@ -178,8 +190,11 @@ class Losses:
         return self._job.nodes[int(card.share.partition("/")[0] or 0)]
 
     def _look(self, timeout: float, via: BrokerInfo | None = None) -> list[BrokerInfo]:
-        absent = admin.losses(self._folder, timeout, via).absent
-        self._absent = [each for each in absent if not each.drained]
+        asked, losses = time.monotonic(), admin.losses(self._folder, timeout, via)
+        if asked > self._asked:  # Two threads ask, and the older answer may come last.
+            self._asked = asked
+            self._absent = [each for each in losses.absent if not each.drained]
+            self._ending = set(map(self._node_of, losses.ending))
         return [each.card for each in self._absent if each.card.share]
 
     def _listen(self) -> None:

@@ -31,6 +31,8 @@ from gridlink.wire.folder import RunFolder, scheduler_job
 
 _KNOCK_SECONDS = 2.0
 _RAREST_LOOK = 60.0
+_GRACE = 20.0
+"""For the ranks' own 10 s, and then `down`. By default, Slurm's SIGKILL comes after 30 s."""
 
 
 class Orders(Struct, kw_only=True):
@@ -59,6 +61,7 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
         shared_host=True,
         share=f"{node}/{orders.nodes}" if node else "",
         domain=orders.domains[node] if orders.domains else "",
+        grace=_GRACE,
     )
     if task < orders.nodes and not orders.heir_to:
         for job in (_note_memory, _mind_first_node) if node else (_note_memory,):
@@ -96,6 +99,8 @@ def _keep(
     try:
         while wanted() and broker_process.watch():
             time.sleep(TICK)
+        if not folder.stopped_file.exists():
+            broker_process.warn()
     except GridlinkError:
         if dispensable or is_replaced():
             return False

@@ -64,7 +64,12 @@ def require_progress(run: RunSpec, folder: RunFolder, finished: bool) -> None:
 
 def _progress(run: RunSpec, status: Status) -> tuple[int, str]:
     """A number that grows with what the next job need not repeat, and what to say if it has not."""
-    names = {name for name, spec in run.components.items() if spec.checkpoint_every}
+    detached = {component.name for component in status.components if component.detached}
+    names = {
+        name
+        for name, spec in run.components.items()
+        if spec.checkpoint_every and (spec.outputs or name not in detached)
+    }
     if times := [(c.restart_time, c.name) for c in status.components if c.name in names]:
         time, name = min(times)
         return sum(time - run.begin for time, _ in times), (

@@ -41,21 +41,20 @@ class RestartPolicy:
             return f"A restart would meet the same {crash.error}."
         if NO_ROOM in crash.complaint:
             return "A restart would wait for the same consumer."
-        step = self._look(crash.task, group)
+        self._heed_checkpoint(crash.task, group)
         tries = self.counts[crash.task]
         if tries >= self._most:
             return f"It had been restarted {tries} time{'' if tries == 1 else 's'}."
         blameless = crash.complaint or crash.killer in _FROM_OUTSIDE or _LOST in crash.words
-        if step and not (blameless or turned_away):
+        if crash.place and not (blameless or turned_away):
             last_line = re.sub(r"\d+", "", crash.words.strip().rpartition("\n")[2])
-            if (signature := (crash.task, crash.status, last_line, step)) in self._seen:
+            if (signature := (crash.task, crash.status, last_line, crash.place)) in self._seen:
                 return "It had been restarted, and crashed at the same step in the same way."
             self._seen.add(signature)
         self.counts.update(group)
         return ""
 
-    def _look(self, task: Task, group: Collection[Task]) -> str:
-        """Heed a new checkpoint. Gives where the task had come to, if the run can say."""
+    def _heed_checkpoint(self, task: Task, group: Collection[Task]) -> None:
         name = task.component
         with suppress(GridlinkError):
             status = admin.status(self._folder, _PATIENCE)
@@ -65,8 +64,3 @@ class RestartPolicy:
                 self._furthest[name] = checkpoint
                 for each in group:
                     self.counts.pop(each, None)
-            ranks = (r for r in status.ranks if r.component == name and task.rank in (None, r.rank))
-            return repr(
-                min(([*r.outputs.values()] or [*r.inputs.values()] for r in ranks), default=[])
-            )
-        return ""

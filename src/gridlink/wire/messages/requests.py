@@ -90,6 +90,8 @@ class Detach(Request):
     rank: int = 0
     last_read: int = -1
     closed: bool = False
+    unwinding: bool = False
+    """As in `Close`. Only the rank's exit can then show that the close was meant."""
 
 
 class Drain(Request):
@@ -137,6 +139,21 @@ class Finish(Request):
     restarts: dict[str, int]
 
 
+class JudgeExits(Request):
+    """The tasks of these ranks have given the status 0."""
+
+    ranks: dict[str, list[int]]
+    must_close: list[str] = []
+    """The components whose programs cannot end well without a close."""
+
+
+class ExitVerdict(Reply):
+    missing: dict[str, dict[int, str]]
+    """By component and rank, why it has not finished."""
+    sure: bool = True
+    """False if a later survey may show more."""
+
+
 class OfferSpare(Request):
     """A spare machine asks whether it is needed. `Okay` means that it is not."""
 
@@ -179,6 +196,14 @@ class Losses(Reply):
     """Some steps are lost, and a `RollBack` would have them put again."""
     quorum: bool = True
     """False if the records take no writes, and that is no mere stall."""
+    ending: list[BrokerInfo] = []
+    """The brokers that serve on after SIGTERM. Their machines' ranks may have had it too."""
+    missing: list[tuple[str, int]] = []
+    """The ranks that others wait for, and that have long had no process."""
+    unstarted: list[str] = []
+    """The shares whose machines have not come to this job."""
+    working: bool = False
+    """A machine that answers has not finished its share."""
 
 
 class RollBack(Request):

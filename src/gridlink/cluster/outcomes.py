@@ -1,0 +1,93 @@
+"""Whether a launched rank has finished or is missing, which its task's status cannot say.
+
+A pipe hides a crash behind the status 0, and a launcher may outlive its ranks. So a supervisor
+asks here, and the answer rests on what the ranks' own brokers have seen.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from gridlink.cluster.diagnosis.collector import WaitCollector
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.cuts import ending_at
+from gridlink.wire import messages as m
+from gridlink.wire.status import RankStatus, Status
+
+_ENDINGS = ("EndOfStream", "RunStopped")
+"""A program may leave its `with` block by these, and has then done all that it can."""
+
+
+class Outcomes:
+    def __init__(
+        self, view: ClusterMetadata, registry: RankRegistry, collector: WaitCollector
+    ) -> None:
+        self._view, self._registry, self._collector = view, registry, collector
+
+    def judge(self, request: m.JudgeExits, send: Callable[[m.Reply], None]) -> None:
+        self._collector.inquire(lambda status: send(self._verdict(request, status)))
+
+    def review(self) -> None:
+        """A process that lives on has meant its close, unless a sibling's crash is the cause."""
+        for component, ranks in self._registry.overdue_closes().items():
+            self._collector.inquire(partial(self._confirm_closes, component, ranks))
+
+    def _confirm_closes(self, component: str, ranks: dict[int, int], status: Status) -> None:
+        own = (r for r in status.ranks if r.component == component and self._is_present(r))
+        run = self._view.run
+        if not (run.stopping or run.waking or any(r.state in ("lost", "absent") for r in own)):
+            self._registry.confirm_closes(component, ranks)
+
+    def _verdict(self, request: m.JudgeExits, status: Status) -> m.ExitVerdict:
+        view, verdict = self._view, m.ExitVerdict(request.ticket, {})
+        named = {name: set(ranks) for name, ranks in request.ranks.items()}
+        run = ending_at(view.spec, view.run.job.end if view.run.job else 0)
+        wired = couplings(run.components).values()
+        ends: dict[tuple[str, str], int] = {}
+        for rank in status.ranks:
+            for name, unput in rank.outputs.items() if rank.ended else ():
+                ends[rank.component, name] = min(unput, ends.get((rank.component, name), unput))
+
+        def can_read(rank: RankStatus, coupling: Coupling) -> bool:
+            unread = max(rank.inputs.get(coupling.name, 0), coupling.first)
+            end = ends.get((coupling.producer, coupling.input.output), m.ANY)
+            return coupling.exists(unread) and coupling.window(unread)[1] < end
+
+        def why_missing(rank: RankStatus) -> str:
+            record, outputs = (
+                view.components[rank.component],
+                run.components[rank.component].outputs,
+            )
+            if rank.state == "absent" and not rank.pid and not self._is_lost(rank):
+                verdict.sure = False
+                return "cannot be shown to have finished, since its brokers do not answer"
+            if rank.state in ("closed", "absent") or rank.parting in _ENDINGS:
+                return ""
+            verdict.sure &= rank.state == "lost"  # Or its last words may be on their way.
+            has_detached = rank.rank in record.detached_ranks or rank.rank in record.detaching
+            reads = not (record.detached or has_detached)
+            if rank.parting and (reads or rank.parting != "StepReleased"):
+                return f"had left on {rank.parting}"
+            if rank.component in request.must_close:
+                return "had not ended its coupling"
+            left = [rank.outputs.get(name, 0) < run.end for name in outputs]
+            left += [can_read(rank, c) for c in wired if reads and c.consumer == rank.component]
+            is_short = run.end and left and all(left)
+            return f"had neither closed its link nor reached t={run.end}" if is_short else ""
+
+        for rank in () if view.run.stopping else status.ranks:
+            is_asked = rank.rank in named.get(rank.component, ()) and self._is_present(rank)
+            if is_asked and (why := why_missing(rank)):
+                verdict.missing.setdefault(rank.component, {})[rank.rank] = why
+        return verdict
+
+    def _is_present(self, rank: RankStatus) -> bool:
+        """Whether its task's present start has joined. One that finds its work done need not."""
+        is_supervised = self._view.components[rank.component].supervised(self._view.run)
+        return bool(is_supervised and rank.life) and not rank.replaced
+
+    def _is_lost(self, rank: RankStatus) -> bool:
+        """Then the run goes back, or fails, whatever the rank has done."""
+        shard = self._registry.ranks(rank.component).shards[rank.rank]
+        return bool(self._view.placements[shard].lost)
