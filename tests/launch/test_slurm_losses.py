@@ -89,9 +89,17 @@ def test_a_node_with_ranks_of_every_component_leaves_the_run_to_the_next_job(sta
     assert "Submitted batch job 2" in output(run)
 
 
-@RECOVERIES
-def test_spares_replace_both_holders_of_a_shard(at_step_6, submit, recover):  # noqa: F811
-    run = at_step_6(recover)
+def test_spares_replace_both_holders_of_a_synced_shard(at_step_6, submit):  # noqa: F811
+    run = at_step_6()
+    steer = SETTLED + PAIRS + lose("$(pairs | grep -vm1 node1)") + said("begins at 4", 4) + FINISH
+    submit(run, nodes=6, spares=3, steer=steer).result()
+    require_finished_in_one_job(run)
+    assert "Every component starts again" not in output(run)
+    assert all(reads(run, name).count(3) == 1 for name in ("ocean", "atmosphere"))
+
+
+def test_spares_replace_both_holders_of_a_shard(at_step_6, submit):  # noqa: F811
+    run = at_step_6('storage.recover = "together"\n')
     steer = SETTLED + PAIRS + lose("$(pairs | grep -vm1 node1)") + said("starts again") + FINISH
     submit(run, nodes=6, spares=3, steer=steer).result()
     require_finished_in_one_job(run)
@@ -99,14 +107,17 @@ def test_spares_replace_both_holders_of_a_shard(at_step_6, submit, recover):  # 
     assert reads(run, "ocean")[-8:] == [*range(4, 12)] and reads(run, "ocean").count(3) == 1
 
 
-def test_calls_raise_data_lost_if_their_producer_cannot_replay(start_run, submit):  # noqa: F811
+def test_puts_that_cannot_be_replayed_outlive_both_their_holders(start_run, submit):  # noqa: F811
     lingering = ONE_WAY.replace('ocean 12"', 'ocean 12; sleep 1000"').replace('"10s"', '"60s"')
     ocean, _, viewer = lingering.partition("[components.viewer]")
     settings, _, ocean = ocean.partition("[components.ocean]")
     run = start_run(f"{settings}[components.viewer]{viewer}[components.ocean]{ocean}", up=False)
-    steer = held(run, 0) + PAIRS + lose("$(pairs | grep ^node2)") + "rm hold-*"
-    submit(run, nodes=4, spares=2, steer=steer + said("DataLost") + "exit").result()
-    assert re.search("DataLost: .*both of its holders", output(run)), output(run)
+    steer = held(run, 0) + said("4 reads of .sea. behind")
+    steer += PAIRS + lose("$(pairs | grep ^node2)") + "rm hold-*"
+    submit(run, nodes=4, spares=2, steer=steer + said("Submitted batch job 2") + "exit").result()
+    assert all(reads(run, "viewer", rank)[:4] == [0, 1, 2, 3] for rank in range(4))
+    assert "node2, that no spare can replace: ocean has no checkpoint_every" in output(run)
+    assert "Submitted batch job 2" in output(run) and "DataLost" not in output(run)
     assert "starts again" not in output(run)
 
 

@@ -110,7 +110,9 @@ def test_a_holder_whose_slurm_job_has_ended_is_known_to_be_dead(story, tmp_path,
     state.write_text("COMPLETING\n")
     monkeypatch.setenv("PATH", f"{squeue.parent}:{os.environ['PATH']}")
     monkeypatch.setenv("SLURM_JOB_ID", "41")
-    run = story(RUN)
+    every = {"checkpoint_every": 100}  # Only such a run keeps a job's puts in memory.
+    settings = table("storage", recover="together") + table("timeouts", lost=LOST)
+    run = story(settings + pair(every, every, max_behind=10))
     ocean = run.link("ocean", broker="b0")
     put(ocean, *STEPS)
     missing = run.holders("ocean")[1]
@@ -123,6 +125,7 @@ def test_a_holder_whose_slurm_job_has_ended_is_known_to_be_dead(story, tmp_path,
     assert awaited(run) == [missing]
     state.write_text("TIMEOUT\n")
     wait_until(lambda: not awaited(run))
+    assert cli("rewind", "--dir", run.dir).returncode == 0
     exchange(run.link("ocean"), run.link("air"), *STEPS)
 
 
