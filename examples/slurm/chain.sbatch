@@ -5,6 +5,8 @@
 #SBATCH --time=04:00:00
 #SBATCH --no-kill --requeue --open-mode=append
 
+trap : USR1 USR2 # these are for the models, but `scancel --full` sends them here too
+
 again=() # only the first job changes the cells or masks
 for word; do [[ $word =~ ^--re(decompose|mask)$ ]] || again+=("$word"); done
 

@@ -1,5 +1,6 @@
 """The `gridlink` command. It imports only the subcommand that is asked for."""
 
+import atexit
 import io
 import logging
 import os
@@ -11,6 +12,7 @@ from typing import Annotated
 import typer
 
 from gridlink.errors import GridlinkError
+from gridlink.util.outlet import Outlet
 
 COMMANDS = {
     "Run": ("demo", "check", "run", "up", "down", "broker"),
@@ -19,6 +21,9 @@ COMMANDS = {
     "Components": ("archive", "view", "record", "replay", "stand-in"),
     "Prepare": ("weights", "config", "oasis", "doctor"),
 }
+_SUPERVISORS = ("run", "broker")
+_PARTING_SECONDS = 2.0
+"""For which a command that was told to end waits for its last output to be read."""
 
 
 def _show_version(asked: bool) -> None:
@@ -61,10 +66,28 @@ def main() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, ())  # Blocked signals are inherited too.
     if isinstance(sys.stdout, io.TextIOWrapper):  # It passes on whatever the models print.
         sys.stdout.reconfigure(errors="replace")
+    wanted = "".join(sys.argv[1:2])
+    if wanted in COMMANDS["Components"]:  # A scheduler sends the models' signals to every process.
+        for number in (signal.SIGUSR1, signal.SIGUSR2):
+            signal.signal(number, lambda *_: None)
+    if wanted not in _SUPERVISORS:
+        return _obey(wanted)
+    outlet, patience = Outlet(), None
+    try:
+        _obey(wanted)
+    except SystemExit as leaving:
+        was_signalled = isinstance(leaving.code, int) and leaving.code > 128
+        patience = _PARTING_SECONDS if was_signalled else None
+        raise
+    finally:
+        atexit.register(outlet.drain, patience)  # Python has yet to print the error.
+
+
+def _obey(wanted: str) -> None:
     logging.basicConfig(format="gridlink: %(message)s")
     logging.getLogger("gridlink.launch").setLevel(logging.INFO)
     try:
-        build(*sys.argv[1:2])(prog_name="gridlink")
+        build(wanted)(prog_name="gridlink")
     except GridlinkError as error:
         sys.exit(f"{type(error).__name__}: {error}")
     except OSError as error:

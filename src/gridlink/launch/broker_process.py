@@ -26,12 +26,15 @@ class BrokerProcess:
         self._log = folder.log_file(config.name)
         self._deaths = RestartLimiter(folder, config.name)
         self.has_died = False
-        before = folder.card(config.name)
+        before, starts = folder.card(config.name), 1
         self._process = self._start()
         try:
             while folder.card(config.name) == before:
-                if self._process.poll() is not None:
-                    raise GridlinkError(f"Broker {config.name} did not start:\n{tail(self._log)}")
+                if (status := self._process.poll()) is not None:
+                    if status == os.EX_CONFIG or starts == local.STARTS:
+                        words = tail(self._log)
+                        raise GridlinkError(f"Broker {config.name} did not start:\n{words}")
+                    self._process, starts = self._start(), starts + 1
                 time.sleep(0.02)
         except BaseException:
             self.stop()

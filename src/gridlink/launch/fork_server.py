@@ -20,13 +20,14 @@ from typing import NoReturn
 from gridlink.errors import GridlinkError
 from gridlink.launch import locks
 from gridlink.launch.broker_config import BrokerConfig, local_config
+from gridlink.util.file_errors import outwaiting
 from gridlink.util.logs import log_as_broker, open_log
 from gridlink.wire.folder import RunFolder
 
 
 def main(path: str, turn: str) -> None:
     folder = RunFolder(path)
-    manifest = folder.manifest()
+    manifest = outwaiting(folder.manifest)()
     names = sys.stdin.read().split()
     import_module("gridlink.broker.server")
     gc.freeze()  # or each fork's first collection would copy every page

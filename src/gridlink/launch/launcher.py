@@ -17,11 +17,11 @@ from gridlink.client import admin
 from gridlink.client.net.discovery import STARTED_TWICE
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch import local, locks
+from gridlink.launch import folder_name, local, locks
 from gridlink.launch.commands import chooses_cores
 from gridlink.launch.crash_report import Crash, RunFailed, failure
 from gridlink.launch.strays import is_alive, send
-from gridlink.launch.tasks import UNBOUND, Task, tasks_of
+from gridlink.launch.tasks import UNBOUND, Task, TaskProcess, tasks_of
 from gridlink.util.logs import tail
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo, RunFolder
@@ -44,6 +44,7 @@ class Launcher(ABC):
     """Whether it takes over from a launcher that was lost, in the middle of a job."""
 
     def __init__(self, run: RunSpec, folder: RunFolder) -> None:
+        folder_name.require_archivable(folder.path, run)
         self.run = run
         self.folder = folder
         self.must_close: list[str] = []
@@ -62,6 +63,9 @@ class Launcher(ABC):
                 unset = UNBOUND.keys() - {*os.environ, *(spec.env or ())}
                 task.variables = {**task.variables, **{name: UNBOUND[name] for name in unset}}
         return tasks
+
+    def await_folder(self) -> None:  # noqa: B027
+        """Wait for any locks that an earlier job's dead machines have left."""
 
     @abstractmethod
     def start(self) -> None:
@@ -145,9 +149,16 @@ class Launcher(ABC):
     def await_machines(self) -> None:  # noqa: B027
         """Return once no task would start on a missing machine. `why_leave` is called meanwhile."""
 
-    def ask_to_end(self, tasks: Collection[Task]) -> list[Task]:
+    def ask_to_end(self, lives: Collection[TaskProcess]) -> list[Task]:
         """Send SIGTERM to the ranks that a signal to their task would not reach. Gives those."""
         return []
+
+    def kill_remains(self, tasks: Collection[Task]) -> None:  # noqa: B027
+        """Their processes here are gone. Kill those on other machines, and wait for that."""
+
+    def first_failure(self, crash: Crash, output: str) -> Crash:
+        """As the first rank to fail has ended, if the task's own status is that of another."""
+        return crash
 
     def restarted_elsewhere(self) -> list[str]:
         """The components whose tasks here must start again, since others have."""

@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Collection
 from contextlib import suppress
 
@@ -33,6 +34,8 @@ log = logging.getLogger(__name__)
 
 START_TIMEOUT = 120.0
 """Beyond `timeouts.lost`, which a cold start may spend waiting for a holder."""
+STARTS = 3
+"""How many a broker is given, before it has served."""
 STOP_TIMEOUT = 60.0
 """How long a broker that is to end may write nothing."""
 _SILENCE = 45.0
@@ -62,17 +65,16 @@ def up(
         running = locks.running(folder)
         missing = [name for name in manifest.local if name not in running]
         stale = {card for card in folder.cards() if card.name in missing}
-        retried = set[str]()
+        starts = Counter(missing)
 
         def check() -> None:
-            """One that has listened may have been killed, and so is given a second try."""
+            """One that has not been refused may have been killed, or have met an outage."""
             for name in (name for name in missing if locks.holder(folder, name) is None):
-                cards = {card for card in folder.cards() if card.name == name} - stale
-                if name in retried or not (cards and locks.crashed(folder, name)):
-                    path = folder.log_file(name)
+                path = folder.log_file(name)
+                if starts[name] == STARTS or "ConfigError: " in tail(path, lines=1):
                     raise GridlinkError(f"Broker {name} did not start. From {path}:\n{tail(path)}")
-                retried.add(name)
-                stale.update(cards)
+                starts[name] += 1
+                stale.update(card for card in folder.cards() if card.name == name)
                 _fork(folder, [name], turn)
 
         try:

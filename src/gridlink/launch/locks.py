@@ -20,6 +20,7 @@ from typing import IO
 import psutil
 
 from gridlink.errors import ConfigError
+from gridlink.launch import folder_name
 from gridlink.util.file_errors import outwaiting
 from gridlink.util.mounts import mounts_of
 from gridlink.wire.folder import RunFolder, local_address
@@ -43,6 +44,7 @@ _REMEDY = (
 @contextmanager
 def turn(folder: RunFolder) -> Iterator[int]:
     """Keep every other `up` and `down` of this folder waiting. Gives the lock's descriptor."""
+    folder_name.require_usable(folder.path)
     folder.path.mkdir(parents=True, exist_ok=True)
     with outwaiting(open)(folder.path / "launch.lock", "ab", opener=_private) as file:
         outwaiting(_lock)(file, fcntl.F_OFD_SETLKW)
@@ -64,9 +66,9 @@ def _refuse_other_release(folder: RunFolder) -> None:
 @contextmanager
 def sole_supervisor(folder: RunFolder) -> Iterator[None]:
     folder.path.mkdir(parents=True, exist_ok=True)
-    with open(folder.path / "run.lock", "ab", opener=_private) as file:
+    with outwaiting(open)(folder.path / "run.lock", "ab", opener=_private) as file:
         try:
-            _lock(file, fcntl.F_OFD_SETLK)
+            outwaiting(_lock)(file, fcntl.F_OFD_SETLK)
         except (BlockingIOError, PermissionError):
             raise ConfigError(f"Another `gridlink run` is using {folder.path}.") from None
         yield

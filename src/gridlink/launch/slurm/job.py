@@ -22,6 +22,7 @@ from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch.commands import calls_srun
 from gridlink.launch.slurm.groups import Group, own_groups, with_options
 from gridlink.launch.tasks import UNBOUND, Task, launcher_task, shell
+from gridlink.wire.folder import scheduler_job
 
 _CLASHING = tuple(
     f"SLURM_{name}" for name in ("NTASKS_PER_NODE", "CLUSTERS", "EXACT", "EXCLUSIVE", "HOSTFILE")
@@ -121,14 +122,32 @@ class Job:
             del os.environ[name]
         return int(os.environ.get(name, "0"))
 
+    def comes_after(self, job: str) -> bool:
+        """Whether the job on a broker's card is one that runs no more, or this one's last start."""
+        if job == scheduler_job():
+            return self.count_requeues() > 0
+        cluster, _, number = job.rpartition("/")
+        if not number.isdecimal() or cluster != os.environ.get("SLURM_CLUSTER_NAME", ""):
+            return False
+        try:
+            live = "squeue", "--noheader", "--states=running,suspended,stopped", f"--jobs={number}"
+            return not _ask(*live, answers=False)
+        except GridlinkError:  # Slurm forgets a job some minutes after its end.
+            return True
+
+    def is_first_node_down(self) -> bool:
+        state = _ask("sinfo", "--all", "--noheader", f"--nodes={self.nodes[0]}", "--format=%T")
+        return state[0].startswith("down")
+
     def requeue(self) -> None:
-        """Or cancel a batch job that forbids it.
+        """Or cancel a batch job that forbids it. One that is ending must have failed.
 
         A task that was cut off may get here after the job has started again, hence the count.
         """
-        fields = "--Format=state:20,batchflag:5,restartcnt:10,requeue:5"
-        *facts, may_requeue = _ask(*self._squeue, fields)[:4]
-        if facts != ["RUNNING", "1", os.environ.get("SLURM_RESTART_COUNT", "0")]:
+        fields = "--Format=state:20,batchflag:5,restartcnt:10,requeue:5,reason:40"
+        state, *facts, may_requeue, reason = _ask(*self._squeue, fields)[:5]
+        is_wanted = state == "RUNNING" or (state == "COMPLETING" and reason != "None")
+        if not is_wanted or facts != ["1", os.environ.get("SLURM_RESTART_COUNT", "0")]:
             return
         command = ("scontrol", "requeue") if may_requeue == "1" else ("scancel",)
         _ask(*command, self._id, answers=False)
@@ -253,11 +272,12 @@ class Job:
         cpus = [f"--cpus-per-task={group.threads}"] if group.setting("SLURM_CPUS_PER_TASK") else []
         traps = "trap : USR1 USR2; trap 'exit 143' TERM"
         start = f"{traps}; export GRIDLINK_RANK=$SLURM_PROCID {ONE_RANK}=''"
+        own = shell(f"{traps}; eval {shlex.quote(command)}")  # Its `exec` must leave ours in place.
         return [
             *(*group.options, *_ANY_STEP, "--kill-on-bad-exit=1", "--wait=0", "--label"),
             *(f"--job-name={component}", f"--ntasks={ranks}", *cpus),
             *([f"--mpi={self._mpi_plugin}"] if ranks > 1 and self._mpi_plugin else []),
-            *shell(f"{start}; eval {shlex.quote(command)}"),
+            *shell(f"{start}; {shlex.join(own)}; exit $?"),
         ]
 
     @cached_property

@@ -50,6 +50,8 @@ class Losses:
         self._absent: list[Absence] = []
         self._ending: set[str] = set()
         """The nodes whose brokers have had SIGTERM, and will be missing in a moment."""
+        self._left: dict[str, float] = {}
+        """The nodes whose brokers have moved while their ranks could not, and when that was."""
         self._dead: set[int] = set()
         self._offered: set[int] = set()
         """The absent lives whose places the coordinator lets others take."""
@@ -78,11 +80,17 @@ class Losses:
 
     def struck(self) -> list[str]:
         """The components with ranks on a missing node."""
-        return sorted({name for node in self._missing() for name in self._steps.running_on(node)})
+        nodes = *self._missing(), *self._left
+        return sorted({name for node in nodes for name in self._steps.running_on(node)})
+
+    def present(self) -> list[str]:
+        """The nodes whose brokers answer, even if they had been given up."""
+        nodes = {self._node_of(card) for card in self._folder.cards()} - self._missing().keys()
+        return [node for node in self._job.nodes if node in nodes]
 
     def in_doubt(self) -> set[str]:
         """The components with ranks on a node that is missing or going down."""
-        nodes = (*self._ending, *self._missing())
+        nodes = *self._ending, *self._missing(), *self._left
         return {name for node in nodes for name in self._steps.running_on(node)}
 
     def refresh(self) -> None:
@@ -102,6 +110,8 @@ class Losses:
             is_due = is_dead or any(each.seconds >= self._patience for each in absences)
             if move := self._move(node, is_due):
                 self._homes |= dict.fromkeys(move.brokers, move.heir)
+                if self._steps.running_on(node):
+                    self._left[node] = time.monotonic() - max([0, *(a.seconds for a in absences)])
                 yield move
         self._told &= self._missing().keys()
 
@@ -127,6 +137,9 @@ class Losses:
                 if any(each.needed and each.card.life not in self._dead for each in absences):
                     why = "its broker may only be cut off, with the last copy of some steps"
                 return f"{text}, {node}, that no spare can replace: {why}"
+        for node, since in sorted(self._left.items()):
+            if time.monotonic() - since >= patience and (struck := self._steps.running_on(node)):
+                return f"{text}, {node}, that no spare can replace: {self._steps.why_fixed(struck)}"
         for each in self._absent:
             if each.needed and each.seconds >= patience:
                 return f"{text}, {each.card.machine}, whose broker has not been replaced"
@@ -159,10 +172,8 @@ class Losses:
             log.warning("%s does not answer. %s.", node, fate)
 
     def _emptiest_first(self) -> list[str]:
-        """The nodes whose brokers answer, even if they had been given up."""
-        nodes = {self._node_of(card) for card in self._folder.cards()} - self._missing().keys()
         seats, homes, first = self._steps.seats(), [*self._homes.values()], self._job.nodes[0]
-        found = (node for node in self._job.nodes if node in nodes)
+        found = self.present()
         return sorted(found, key=lambda node: (seats[node], node == first, homes.count(node)))
 
     def _with_room(self, node: str, heirs: list[str]) -> str:

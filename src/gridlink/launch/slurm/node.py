@@ -31,6 +31,8 @@ from gridlink.wire.folder import RunFolder, scheduler_job
 
 _KNOCK_SECONDS = 2.0
 _RAREST_LOOK = 60.0
+_WITNESSES = 3
+"""So many nodes look why a job ends that has not stopped its run."""
 _GRACE = 20.0
 """For the ranks' own 10 s, and then `down`. By default, Slurm's SIGKILL comes after 30 s."""
 
@@ -79,6 +81,8 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
             renamed = msgspec.structs.replace(config, name=_unused_name(folder))
             print(f"Broker {config.name} cannot go on here. {renamed.name} does.", flush=True)
             _keep(folder, renamed, wanted, dispensable=False)
+        if signals and 0 < node <= _WITNESSES and not folder.stopped_file.exists():
+            _requeue_if_beheaded(folder)
 
 
 def _keep(
@@ -143,9 +147,21 @@ def _mind_first_node(folder: RunFolder, node: int) -> None:
         except OSError:
             with suppress(GridlinkError, OSError):
                 if _is_headless(job, folder, node) and not folder.stopped_file.exists():
-                    with open(open_log(folder.log_file("srun.brokers")), "a") as log:
-                        print(f"{job.nodes[0]} is lost, with the job's script.", file=log)
-                    job.requeue()
+                    _requeue(job, folder)
+
+
+def _requeue_if_beheaded(folder: RunFolder) -> None:
+    """A first node that is set down, or shuts down, reports its killed script. That ends the job."""
+    job = Job()
+    with suppress(GridlinkError, OSError):
+        if job.is_first_node_down() or is_silent(folder.manifest().seeds[0], _KNOCK_SECONDS):
+            _requeue(job, folder)
+
+
+def _requeue(job: Job, folder: RunFolder) -> None:
+    with open(open_log(folder.log_file("srun.brokers")), "a") as log:
+        print(f"{job.nodes[0]} is lost, with the job's script.", file=log)
+    job.requeue()
 
 
 def _is_headless(job: Job, folder: RunFolder, node: int) -> bool:

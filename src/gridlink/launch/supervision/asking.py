@@ -18,9 +18,13 @@ _QUIET_SECONDS = 5.0
 
 
 def ask(
-    question: Callable[[], T], seconds: float, meanwhile: Callable[[], None], stalled: float = 0
+    question: Callable[[], T],
+    seconds: float,
+    meanwhile: Callable[[], None],
+    stalled: float = 0,
+    is_slow: Callable[[], bool] = lambda: False,
 ) -> T:
-    """Repeat it for so long, or for `stalled` if it waits for a machine that has yet to come.
+    """Repeat it for so long, or for `stalled` if a machine has yet to come, or the run `is_slow`.
 
     `meanwhile` looks after the brokers, and may raise to give up.
     """
@@ -34,7 +38,10 @@ def ask(
         except (Timeout, PeerLost, PeerStalled) as error:
             if isinstance(error, PeerStalled):
                 seconds = max(seconds, stalled)
-            if time.monotonic() > began + seconds:
+            waited = time.monotonic() - began
+            if waited > seconds and not (
+                isinstance(error, Timeout) and waited < stalled and is_slow()
+            ):
                 raise
             if time.monotonic() - asked_at > _QUIET_SECONDS:
                 log.warning("%s", error)

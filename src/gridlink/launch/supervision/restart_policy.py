@@ -16,6 +16,8 @@ from gridlink.wire.records import NO_ROOM
 _FROM_OUTSIDE = (SIGHUP, SIGINT, SIGKILL, SIGTERM)
 _PATIENCE = 2.0
 _LOST = "DataLost: "
+_OF_SLURM = re.compile(r"^[ \d:]*(?:srun: .*|slurmstepd.*|Terminated)$", re.MULTILINE)
+"""What it says as it ends the other ranks, in any order."""
 
 
 class RestartPolicy:
@@ -47,7 +49,9 @@ class RestartPolicy:
             return f"It had been restarted {tries} time{'' if tries == 1 else 's'}."
         blameless = crash.complaint or crash.killer in _FROM_OUTSIDE or _LOST in crash.words
         if crash.place and not (blameless or turned_away):
-            last_line = re.sub(r"\d+", "", crash.words.strip().rpartition("\n")[2])
+            last_line = re.sub(
+                r"\d+", "", _OF_SLURM.sub("", crash.words).strip().rpartition("\n")[2]
+            )
             if (signature := (crash.task, crash.status, last_line, crash.place)) in self._seen:
                 return "It had been restarted, and crashed at the same step in the same way."
             self._seen.add(signature)
