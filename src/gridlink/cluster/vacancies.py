@@ -4,7 +4,7 @@ A silence is only reported. A spare gets a name, which ends that broker's life, 
 no shard's last copy, or once the spare has seen it dead and has its disk.
 """
 
-from gridlink.cluster.diagnosis.status import is_unfinished
+from gridlink.cluster.diagnosis.status import is_unfinished, progress
 from gridlink.cluster.membership import TICK, BrokerRecord, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.placement import can_replace
@@ -51,6 +51,8 @@ class Vacancies:
         losses.ending = [record.card for broker, record in live if broker.health.ending]
         losses.working = view.run.waking or any(is_unfinished(view, each) for _, each in live)
         losses.missing, losses.unstarted = self._registry.missing(), self._unstarted()
+        checkpoints = [record.checkpoint for record in view.checkpointing()]
+        losses.reached = sum(checkpoints or progress(view, brokers).unput.values())
         return losses
 
     def note_silences(self) -> None:

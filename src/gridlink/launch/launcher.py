@@ -47,6 +47,8 @@ class Launcher(ABC):
         folder_name.require_archivable(folder.path, run)
         self.run = run
         self.folder = folder
+        self.reached: int | None = None
+        """As in `Losses`, once a coordinator has told."""
         self.must_close: list[str] = []
         """As in `JudgeExits`."""
         folder.outwait_outages()
@@ -107,7 +109,9 @@ class Launcher(ABC):
         return admin.judge_exits(self.folder, request, timeout, self._via)
 
     def losses(self, timeout: float) -> m.Losses:
-        return admin.losses(self.folder, timeout, self._via)
+        losses = admin.losses(self.folder, timeout, self._via)
+        self.reached = max(losses.reached, self.reached or 0)
+        return losses
 
     def ranks(self, tasks: Iterable[Task]) -> dict[str, list[int]]:
         ranks: dict[str, list[int]] = {}

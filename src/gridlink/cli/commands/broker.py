@@ -105,11 +105,16 @@ def command(
         launcher = PerMachineLauncher(run, place, *own)
         echo = None if quiet else typer.echo
         try:
-            return supervisor.run(
+            status = supervisor.run(
                 launcher, cwd=run_file.parent, restarts=restarts, echo=echo, length=length
             )
         except GridlinkError as error:
-            raise (MachineLost(str(error)) if launcher.has_lost_machine else error) from None
+            if not launcher.has_lost_machine:
+                raise
+            status = supervisor.leave_to_next_job(MachineLost(str(error)))
+        if status == supervisor.OUT_OF_TIME:
+            chain.count_job(place, launcher.reached, "Start the machines that are lost, or spares.")
+        return status
 
     while share:
         try:

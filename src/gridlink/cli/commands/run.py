@@ -123,7 +123,7 @@ def command(
         typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)
         echo = None if quiet else typer.echo
         with recording(RunHandle(place)):
-            return supervisor.run(
+            status = supervisor.run(
                 launcher,
                 cwd=run_file.parent,
                 restarts=restarts,
@@ -131,11 +131,12 @@ def command(
                 repeatable=repeatable,
                 length=length,
             )
+        if status in (supervisor.OUT_OF_TIME, supervisor.AT_CUT):
+            chain.require_progress(run, place, status == supervisor.AT_CUT, launcher.reached)
+        return status
 
     if (status := job(redecompose, remask, repeatable=True)) == supervisor.AGAIN:
         status = job(redecompose=False, remask=False, repeatable=False)
-    if status in (supervisor.OUT_OF_TIME, supervisor.AT_CUT):
-        chain.require_progress(run, place, finished=status == supervisor.AT_CUT)
     if status == supervisor.AT_CUT:
         typer.echo("gridlink: The job has finished. The next can resume.", err=True)
         raise typer.Exit(supervisor.OUT_OF_TIME)

@@ -151,7 +151,7 @@ def _mind_first_node(folder: RunFolder, node: int) -> None:
 
 
 def _requeue_if_beheaded(folder: RunFolder) -> None:
-    """A first node that is set down, or shuts down, reports its killed script. That ends the job."""
+    """A first node that is set down, or shuts down, ends the job by killing its script."""
     job = Job()
     with suppress(GridlinkError, OSError):
         if job.is_first_node_down() or is_silent(folder.manifest().seeds[0], _KNOCK_SECONDS):

@@ -44,16 +44,27 @@ def job_length(run: RunSpec, text: str | None) -> Interval:
     return length
 
 
-def require_progress(run: RunSpec, folder: RunFolder, finished: bool) -> None:
-    """Raises `RunFailed` after a job that would ask for a next one, if that is of no use."""
+def require_progress(
+    run: RunSpec, folder: RunFolder, finished: bool, heard: int | None = None
+) -> None:
+    """Raises `RunFailed` after a job that would ask for a next one, if that is of no use.
+
+    A job that has left no status goes by what its supervisor last `heard`.
+    """
+    try:
+        reached, lack = _progress(run, status := admin.last_status(folder))
+    except ConfigError as error:
+        return count_job(folder, heard, str(error))
+    # The user may repeat a job on purpose.
+    count_job(folder, reached + len(status.rewinds) * finished, lack)
+
+
+def count_job(folder: RunFolder, reached: int | None, lack: str) -> None:
+    """The same, for a job that has `reached` this, if that is known."""
     note, before, idle = folder.path / "progress", 0, 0
     with suppress(OSError, ValueError):
         before, idle = map(int, note.read_bytes().split())
-    try:
-        reached, lack = _progress(run, status := admin.last_status(folder))
-        reached += len(status.rewinds) * finished  # The user may repeat a job on purpose.
-    except ConfigError as error:
-        reached, lack = before, str(error)
+    reached = before if reached is None else reached
     idle = idle + 1 if reached == before else 0
     write_whole(note, b"%d %d" % (reached, idle))
     if idle >= _IDLE_JOBS:

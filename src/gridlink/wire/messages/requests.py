@@ -204,6 +204,8 @@ class Losses(Reply):
     """The shares whose machines have not come to this job."""
     working: bool = False
     """A machine that answers has not finished its share."""
+    reached: int = 0
+    """It grows with what a next job need not repeat."""
 
 
 class RollBack(Request):

@@ -1,0 +1,55 @@
+"""A job of `--share` commands ends, even if no rank ever waits for what is missing."""
+
+import psutil
+import pytest
+
+from gridlink.client import admin
+from gridlink.launch.strays import is_alive
+from gridlink.wire.folder import RunFolder
+from tests.cluster.seeds import etcd_or_skip
+from tests.harness import PATIENCE, wait_until
+from tests.launch.runs import free_seeds, start_machine
+from tests.launch.test_what_counts_as_finished import OCEAN, write
+from tests.runs.stories import model
+
+
+@pytest.fixture
+def shares(start_run):
+    """Of four machines, the last has the only rank of `extra`."""
+    etcd_or_skip()
+    ocean = model("ocean", puts=True, command="python ocean.py")
+    extra = model("extra", puts=True, command="python extra.py")
+    run, seeds = start_run(f'timeouts.lost = "5s"\n{ocean}{extra}', up=False), free_seeds()
+    write(run, ocean=OCEAN, extra="")
+    return run, lambda count: [start_machine(run, seeds, i, f"{i}/4") for i in range(count)]
+
+
+def test_a_rank_may_finish_without_joining(shares):
+    _, start = shares
+    assert [machine.wait() for machine in start(4)] == [0] * 4
+
+
+def test_a_machine_that_never_comes_ends_each_job_and_then_the_chain(shares):
+    run, start = shares
+    write(run, ocean="")
+    for status in (75, 75, 1):
+        machines = start(3)
+        assert [machine.wait() for machine in machines] == [status] * 3
+        assert any("--share 3/4" in machine.output for machine in machines)
+    assert all("3 jobs in a row" in machine.output for machine in machines)
+
+
+def test_a_command_that_is_killed_takes_its_broker_and_ranks_with_it(shares):
+    run, start = shares
+    write(run, extra="with join(): once('joined'), until('never')")
+    *others, victim = start(4)
+    wait_until((run.path / "joined").exists)
+    status = admin.status(RunFolder(run.path / "disk0"), PATIENCE)
+    left = [psutil.Process(each.pid) for each in (status.ranks[-1], status.brokers[-1])]
+    try:
+        victim.popen.kill()
+        assert [machine.wait() for machine in others] == [75] * 3
+        wait_until(lambda: not any(map(is_alive, left)))
+    finally:
+        for process in filter(is_alive, left):
+            process.kill()

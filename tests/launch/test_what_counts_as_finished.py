@@ -1,0 +1,218 @@
+"""A launched rank is running, finished or missing, whatever its task's status suggests."""
+
+import textwrap
+
+import pytest
+
+from gridlink.client import admin
+from gridlink.launch.supervision import chain
+from gridlink.wire.status import ComponentStatus, RankStatus, Status
+from tests.harness import gridlink_command
+from tests.runs.stories import GRID, exchange, model, pair
+from tests.runs.test_detaching import detached
+
+_HEAD = """
+import gridlink, os, pathlib, signal, sys, time
+name, rank = os.environ["GRIDLINK_COMPONENT"], int(os.environ["GRIDLINK_RANK"])
+def join(ranks=1):
+    grid = gridlink.Grid.rectilinear(range(ranks + 1), [0, 1])
+    return gridlink.join(name, grid=grid, cells=[rank])
+def once(word):
+    return not os.path.exists(word) and not pathlib.Path(word).touch()
+def until(word):
+    while not os.path.exists(word):
+        time.sleep(0.05)
+def note(word):
+    with open(f"{name}.{rank}.notes", "a") as file:
+        print(word, file=file)
+"""
+OCEAN = """
+with join() as link:
+    for t in range(0, 200, 10):
+        link.put("out", t, {"x": [float(t)]})
+once("all-put")
+"""
+EVERY_READ = list(range(0, 200, 10))
+
+
+def write(run, **programs):
+    for name, text in programs.items():
+        (run.path / f"{name}.py").write_text(_HEAD + textwrap.dedent(text))
+
+
+def notes(run, component, rank=0):
+    return list(map(int, (run.path / f"{component}.{rank}.notes").read_text().split()))
+
+
+def with_reader(start_run, air, settings="run.end = 200", **keys):
+    text = pair({"command": "python ocean.py"}, {"command": "python air.py", **keys})
+    run = start_run(f"{settings}\n{text}", up=False)
+    write(run, ocean=OCEAN, air=air)
+    return run
+
+
+def job(run, *options):
+    return run.start(gridlink_command("run", run.file, "--dir", run.dir, *options))
+
+
+@pytest.mark.parametrize(
+    ("settings", "failure"),
+    [
+        ("", "with link: 1 / 0"),
+        ("", "1 / 0"),
+        ("", "link.abort(); sys.exit()"),
+        ("run.end = 200", "os.kill(os.getpid(), signal.SIGKILL)"),
+        ("run.end = 200", "sys.exit(3)"),
+    ],
+)
+def test_a_crash_that_a_pipe_hides_is_restarted(start_run, settings, failure):
+    air = f"""
+        link = join()
+        for t in range(link.next_time("ocean"), 200, 10):
+            if t == 180 and once("failed"):
+                {failure}
+            note(link.get("ocean", t).time)
+        link.close()
+    """
+    run = with_reader(start_run, air, settings, command="python air.py 2>&1 | cat")
+    assert "air rank 0 gave the status 0, but had" in job(run).result()
+    assert sorted(set(notes(run, "air"))) == EVERY_READ
+
+
+@pytest.mark.parametrize(
+    ("end", "air"),
+    [
+        (200, 'link = join()\nfor t in link.times(10): note(link.get("ocean", t).time)'),
+        (
+            400,
+            """
+            try:
+                with join() as link:
+                    for t in link.times(10): note(link.get("ocean", t).time)
+            except gridlink.EndOfStream: pass
+            """,
+        ),
+    ],
+)
+def test_a_reader_that_has_had_every_step_need_not_close(start_run, end, air):
+    run = with_reader(start_run, air, f"run.end = {end}")
+    assert "Restarting" not in job(run).result()
+    assert notes(run, "air") == EVERY_READ
+
+
+def test_a_dead_rank_is_restarted_though_its_launcher_hangs(start_run):
+    air = """
+        with join() as link:
+            for t in range(link.next_time("ocean"), 200, 10):
+                if t == 50 and once("failed"):
+                    os._exit(1)
+                note(link.get("ocean", t).time)
+    """
+    run = with_reader(start_run, air, 'timeouts.lost = "15s"', command="python air.py || sleep 999")
+    assert "has not exited, though rank 0 has left the run" in job(run).result()
+    assert sorted(set(notes(run, "air"))) == EVERY_READ
+
+
+@pytest.mark.parametrize("checkpoints", [{}, {"checkpoint_every": 200}])
+def test_a_close_that_a_crash_follows_detaches_nothing(start_run, checkpoints):
+    air = """
+        with join() as link:
+            for t in range(0 if link.spec.checkpoint_every else link.next_time("ocean"), 200, 10):
+                if failing := t == 50 and once("failed"):
+                    break
+                note(link.get("ocean", t).time)
+        sys.exit(failing)
+    """
+    run = with_reader(start_run, air, detach_on_close=True, **checkpoints)
+    job(run).result()
+    assert sorted(set(notes(run, "air"))) == EVERY_READ
+
+
+@pytest.mark.parametrize(
+    "air",
+    [
+        "with join(): sys.exit(0)",
+        "link = join()\ntry: 1 / 0\nexcept ZeroDivisionError: link.close()",
+        "join().close()\nuntil('all-put')",
+    ],
+)
+def test_a_close_that_was_meant_detaches(start_run, air):
+    run = with_reader(start_run, air, 'timeouts.lost = "6s"', detach_on_close=True)
+    assert "Restarting" not in job(run).result()
+
+
+def test_so_does_an_exit_with_0_without_a_supervisor(start_run):
+    run = start_run(pair(air={"detach_on_close": True}))
+    with pytest.raises(SystemExit), run.join("air", grid=GRID) as air:
+        exchange(run.join("ocean", grid=GRID), air, 0)
+        raise SystemExit(0)
+    assert detached(run) == ["air"]
+
+
+@pytest.mark.parametrize("next_job", [False, True])
+def test_a_close_during_an_error_does_not_say_that_the_last_frame_was_dealt_with(
+    start_run, next_job
+):
+    run = start_run(pair())
+    exchange(run.join("ocean", grid=GRID), air := run.join("air", grid=GRID), 0, 10)
+    with pytest.raises(ArithmeticError):
+        try:
+            raise ArithmeticError
+        finally:
+            air.close()
+    if next_job:
+        run.down(), run.up()
+    assert run.join("air", grid=GRID).closed_at("ocean") == 0
+
+
+@pytest.mark.parametrize(("every", "crashes"), [(100, (180, 110)), (1, (3, 7))])
+def test_crashes_at_two_steps_are_not_taken_for_one(start_run, every, crashes):
+    """The second comes in a replay, or before the next put."""
+    text = model("ocean", puts=True, command="python ocean.py", checkpoint_every=every)
+    run = start_run(f"run.end = {max(crashes) + 1}\n{text}", up=False)
+    ocean = f"""
+        fatal = next((t for t in {crashes} if once(str(t))), None)
+        with join() as link:
+            for t in link.times(1):
+                if link.checkpoint_due(t): link.checkpoint(t)
+                if link.due("out", t): link.put("out", t, dict(x=[1.0]))
+                assert t != fatal
+    """
+    write(run, ocean=ocean)
+    assert job(run).result().count("Restarting it") == 2
+
+
+def test_a_close_at_the_end_of_a_job_misleads_nobody(start_run):
+    text = pair(
+        {"ranks": 2, "command": "python ocean.py", "checkpoint_every": 20},
+        {"command": "python air.py", "puts": True},
+    )
+    run = start_run(text, up=False)
+    ocean = """
+        with join(2) as link:
+            for t in link.times(10):
+                link.put("out", t, {"x": [1.0]})
+            if rank and once("failed"):
+                until("closed"), until("read"), os._exit(1)
+            link.checkpoint(20)
+        once("closed")
+    """
+    air = """
+        with join() as link:
+            for t in link.times(10):
+                link.put("out", t, {"x": [1.0]}), link.get("ocean", t)
+        once("read")
+    """
+    write(run, ocean=ocean, air=air)
+    assert (supervisor := job(run, "--for", "20s")).wait() == 75, supervisor.output
+
+
+def test_a_detached_reader_does_not_hide_a_chains_progress(start_run):
+    run = start_run(pair(air={"checkpoint_every": 10}), up=False)
+    run.dir.mkdir()
+    air = ComponentStatus(name="air", ranks=1, joined=0, time=None, detached=True)
+    for unput in (100, 200, 300, 400):
+        ocean = RankStatus(component="ocean", rank=0, outputs={"out": unput})
+        admin.keep(run.folder, Status(run="", components=[air], ranks=[ocean]))
+        chain.require_progress(run.spec, run.folder, finished=False)
+    assert (run.dir / "progress").read_text() == "400 0"
