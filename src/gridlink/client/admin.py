@@ -26,6 +26,7 @@ from gridlink.plan.registration import Registration
 from gridlink.plan.registration_set import unpack_registrations, whole_grid
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.summary import storage_advice, summarize, worst_disk
+from gridlink.util.checked_json import checked, with_digest
 from gridlink.util.durable import write_whole
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -115,14 +116,14 @@ def forget_status(folder: RunFolder) -> None:
 def keep(folder: RunFolder, last: Status) -> None:
     """For `gridlink report`, once the run has stopped."""
     try:
-        write_whole(folder.path / _LAST_STATUS, msgspec.json.encode(last))
+        write_whole(folder.path / _LAST_STATUS, with_digest(msgspec.json.encode(last)))
     except OSError as error:
         log.warning("Cannot keep the run's last status: %s", error)
 
 
 def last_status(folder: RunFolder) -> Status:
     try:
-        return msgspec.json.decode((folder.path / _LAST_STATUS).read_bytes(), type=Status)
+        return msgspec.json.decode(checked((folder.path / _LAST_STATUS).read_bytes()), type=Status)
     except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
         raise ConfigError(
             f"The run in {folder.path} stopped without leaving its last status ({error})."

@@ -6,12 +6,12 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
-import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
+from gridlink.util.checked_json import checked, with_digest
 from gridlink.util.durable import write_whole
 from gridlink.util.file_errors import GONE, PatientPath, StrictPath, confirmed, is_outage
 from gridlink.util.lives import doubt_lives
@@ -34,7 +34,6 @@ FORMAT = 4
 digest, and in format 1 no value in etcd is deflated."""
 OTHER_JOBS = ("PBS_JOBID", "LSB_JOBID", "FLUX_JOB_ID")
 """The variables by which schedulers other than Slurm name a job."""
-_DIGEST = b',"digest":"'
 _NOWHERE = Path("/proc/removed")
 """Nothing is there, and nothing can be made there."""
 
@@ -122,10 +121,6 @@ class _Versioned(Struct):
     format: int
     unnoted: object = msgspec.field(default=msgspec.UNSET, name="left_by_0_4")
     """A release that noted no gains or masks did not write it."""
-
-
-def _ending(text: bytes) -> bytes:
-    return b'%s%s"}' % (_DIGEST, xxhash.xxh3_64_hexdigest(text).encode())
 
 
 class _Entry:
@@ -272,8 +267,7 @@ class RunFolder:
 
     def write_manifest(self, manifest: RunManifest) -> None:
         """Its last key is a digest. A changed digit would otherwise pass for an edit of the run."""
-        text = msgspec.json.encode(manifest).removesuffix(b"}")
-        write_whole(self.manifest_file, text + _ending(text))
+        write_whole(self.manifest_file, with_digest(msgspec.json.encode(manifest)))
 
     def identify(self, apart: bool = False) -> tuple[Identity, str, bool]:
         """The identity and nonce to start with, and whether the disks have yet to be given them.
@@ -358,10 +352,7 @@ class RunFolder:
                     f"{self.path} is in format {found}, and this Gridlink reads formats up to "
                     f"{FORMAT}. Use the release that wrote it, or a later one."
                 )
-            before, key, rest = text.rpartition(_DIGEST)
-            if key and key + rest.rstrip() != _ending(before):
-                raise ValueError("it does not match its digest")
-            manifest = msgspec.json.decode(text, type=RunManifest)
+            manifest = msgspec.json.decode(checked(text), type=RunManifest)
             if version.unnoted is msgspec.UNSET:
                 manifest = replace(manifest, unnoted=manifest.run)
             return replace(manifest, has_unchecked_grids=True) if found < 3 else manifest

@@ -16,6 +16,7 @@ from gridlink.apps.polling import IN_BACKGROUND, interval
 from gridlink.errors import GridlinkError
 from gridlink.spec import Duration, RunSpec
 from gridlink.status import Status, Timing
+from gridlink.util.checked_json import checked, with_digest
 
 log = logging.getLogger(__name__)
 FILE = "history.jsonl"
@@ -51,7 +52,7 @@ def record(handle: RunHandle, enough: threading.Event) -> None:
             least = interval(run, IN_BACKGROUND)
             sample = sample_of(run, handle.status(2 * least), time.time())
             with (handle.path / FILE).open("ab") as file:
-                file.write(msgspec.json.encode(sample) + b"\n")
+                file.write(with_digest(msgspec.json.encode(sample)) + b"\n")
         except (GridlinkError, OSError) as error:
             log.debug("No sample for the timeline: %s", error)
 
@@ -76,10 +77,10 @@ def follow(handle: RunHandle) -> None:
 
 
 def samples(handle: RunHandle) -> list[Sample]:
-    """In order of time. A line that a crash cut short is left out."""
+    """In order of time. A line that is damaged or cut short is left out."""
     found = []
     with suppress(FileNotFoundError), (handle.path / FILE).open("rb") as file:
         for line in file:
             with suppress(msgspec.DecodeError, ValueError, RecursionError):
-                found.append(msgspec.json.decode(line, type=Sample))
+                found.append(msgspec.json.decode(checked(line), type=Sample))
     return sorted(found, key=lambda sample: sample.at)
