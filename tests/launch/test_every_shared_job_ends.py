@@ -21,7 +21,11 @@ def shares(start_run):
     extra = model("extra", puts=True, command="python extra.py")
     run, seeds = start_run(f'timeouts.lost = "5s"\n{ocean}{extra}', up=False), free_seeds()
     write(run, ocean=OCEAN, extra="")
-    return run, lambda count: [start_machine(run, seeds, i, f"{i}/4") for i in range(count)]
+
+    def start(count, *options):
+        return [start_machine(run, seeds, i, f"{i}/4", *options) for i in range(count)]
+
+    return run, start
 
 
 def test_a_rank_may_finish_without_joining(shares):
@@ -31,7 +35,8 @@ def test_a_rank_may_finish_without_joining(shares):
 
 def test_a_machine_that_never_comes_ends_each_job_and_then_the_chain(shares):
     run, start = shares
-    write(run, ocean="")
+    write(run, ocean="join().close()", extra="join().close()")
+    assert [machine.wait() for machine in start(4)] == [0] * 4
     for status in (75, 75, 1):
         machines = start(3)
         assert [machine.wait() for machine in machines] == [status] * 3
@@ -53,3 +58,33 @@ def test_a_command_that_is_killed_takes_its_broker_and_ranks_with_it(shares):
     finally:
         for process in filter(is_alive, left):
             process.kill()
+
+
+def test_a_job_that_never_has_a_coordinator_ends(shares):
+    _, start = shares
+    (machine,) = start(1, "--restarts", 0)
+    assert machine.wait() == 75, machine.output
+
+
+def test_so_does_one_that_waits_for_a_holder_after_a_power_cut(shares):
+    run, start = shares
+    write(run, extra="join().put('out', 0, {'x': [1.0]}), once('put'), until('never')")
+    machines = start(4)
+    wait_until((run.path / "put").exists)
+    for machine in machines:
+        machine.destroy(), machine.wait()
+    machines = start(3, "--restarts", 0)
+    assert [machine.wait() for machine in machines] == [75] * 3, machines[0].output
+
+
+def test_so_does_one_whose_brokers_all_die_after_the_last_close(shares):
+    run, start = shares
+    write(run, extra="join().close(), once('closed'), until('go')")
+    machines = start(4)
+    wait_until(lambda: (run.path / "closed").exists() and (run.path / "all-put").exists())
+    status = admin.status(RunFolder(run.path / "disk0"), PATIENCE)
+    for blow in (psutil.Process.suspend, psutil.Process.kill):
+        for broker in status.brokers:
+            blow(psutil.Process(broker.pid))
+    (run.path / "go").touch()
+    assert all(machine.wait() for machine in machines)  # The ocean cannot put its steps again.

@@ -7,7 +7,7 @@ from tests.launch.test_odd_surroundings import SLOW_TO_LEAVE, UNDER_MPIRUN
 from tests.launch.test_slurm import submit  # noqa: F401
 from tests.launch.test_slurm_losses import FINISH, lose, output, said
 from tests.launch.test_what_counts_as_finished import EVERY_READ, notes, with_reader, write
-from tests.runs.stories import model
+from tests.runs.stories import model, pair
 
 # ruff: noqa: F811
 
@@ -127,8 +127,7 @@ def test_a_crash_is_known_by_the_rank_that_failed_first(start_run, submit):
 
 
 def test_a_rank_that_ignores_sigterm_is_dead_before_its_next_life(start_run, submit):
-    keys = {"puts": True, "checkpoint_every": 10}
-    text = "".join(model(name, command=f"python {name}.py", **keys) for name in ("ocean", "air"))
+    text = pair(*({"command": f"python {n}.py", "checkpoint_every": 10} for n in ("ocean", "air")))
     run = start_run(f'storage.recover = "together"\n{text}', up=False)
     ocean = """
         import fcntl
