@@ -3,6 +3,7 @@
 In 0.4.0, success was what remained when nothing had raised. This audit goes through every way in which `run`, `down`,
 `broker`, `drain`, `rewind` and `recover` can exit with 0. The rule: success needs the coordinator's record or the disks
 themselves. A timeout, an old file or a launcher's status is never enough.
+[A later rule](running-finished-or-missing.md) is stricter about a task's status 0.
 
 ## `down`
 

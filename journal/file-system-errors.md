@@ -39,7 +39,7 @@ hundreds of run files.
   seeds broke the bound on files: a failed removal was never tried again. None does now.
 - The wait for every machine at first held every new Slurm run, whose first node has no share.
 - Killing all four brokers after every rank had closed was meant to test the exit status. The job hangs instead, as it
-  does in 0.5.0. That is still open.
+  does in 0.5.0. [It no longer does](bugs/k34-waits-for-a-first-coordinator.md).
 
 ## What its tester found
 

@@ -113,7 +113,7 @@ cell can hide; clipping the source grid against itself would find it, at the cos
 The token is the only trust. Whoever has it can stop the run or speak for a rank or broker, and the
 messages kept for a coming epoch are bounded in number, not in bytes.
 
-`status.json` and `history.jsonl` have no digest, and `gridlink report` takes most damage to them as it is.
+`status.json` and `history.jsonl` had no digest, [and now have one](bugs/k26-damaged-report-files.md).
 
 A recorded frame's checksum covers its time, but not its input. A file that is copied over another input's, of the same
 fields and cells, is replayed as that input. Mending that takes a new format of recordings.

@@ -5,6 +5,9 @@ import textwrap
 import pytest
 
 from gridlink.client import admin
+from gridlink.launch import supervisor
+from gridlink.launch.crash_report import RunFailed
+from gridlink.launch.launcher import LocalLauncher
 from gridlink.launch.supervision import chain
 from gridlink.wire.status import ComponentStatus, RankStatus, Status
 from tests.harness import gridlink_command, wait_until
@@ -98,6 +101,15 @@ def test_a_reader_that_has_had_every_step_need_not_close(start_run, end, air):
     run = with_reader(start_run, air, f"run.end = {end}")
     assert "Restarting" not in job(run).result()
     assert notes(run, "air") == EVERY_READ
+
+
+def test_a_component_that_must_close_has_crashed_if_it_does_not(start_run):
+    run = start_run(model("ocean", puts=True, command="python ocean.py"), up=False)
+    write(run, ocean="join(), os._exit(0)")
+    launcher = LocalLauncher(run.spec, run.folder)
+    launcher.must_close = ["ocean"]
+    with pytest.raises(RunFailed, match="had not ended its coupling"):
+        supervisor.run(launcher, cwd=run.path)
 
 
 def test_a_dead_rank_is_restarted_though_its_launcher_hangs(start_run):
@@ -222,7 +234,7 @@ def test_a_close_at_the_end_of_a_job_misleads_nobody(start_run):
         once("read")
     """
     write(run, ocean=ocean, air=air)
-    assert (supervisor := job(run, "--for", "20s")).wait() == 75, supervisor.output
+    assert (command := job(run, "--for", "20s")).wait() == 75, command.output
 
 
 def test_a_detached_reader_does_not_hide_a_chains_progress(start_run):

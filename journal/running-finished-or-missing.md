@@ -1,0 +1,48 @@
+# A launched rank is running, finished or missing
+
+## The problem
+
+Each launcher inferred a rank's fate from its task's status, and whatever it had not foreseen counted as running, or
+gave 1. Independent testers (models) showed the status 0 with steps missing (`jobs/14`, `26`, `psmile/04`), steps dropped
+by a close that was part of a crash (`jobs/13`, `psmile/20`), and jobs that never ended (`jobs/02`, `03`, `09`).
+
+## The rule
+
+| A rank is | When | Decided in |
+| --- | --- | --- |
+| Finished | Its task gave 0, and its present life closed, left on `EndOfStream`, never joined, or came to the end of some stream. Under Slurm, none of its task's nodes is going down | `cluster/outcomes.py`, `launch/slurm/losses.py` |
+| Missing | Its task gave 0 though it aborted, or stopped short without a close. Or it is waited for, and has had no process for 0.6 of `lost`. Or its machine has no supervisor | The same, and `RankRegistry.missing` |
+| Running | Otherwise | |
+
+A missing rank goes through the restart policy as any crash does. Lost brokers and old locks give 75, and three jobs
+without progress give 1.
+
+## Options
+
+None of the rejected ones was built, so they have reasons and no numbers.
+
+**How to know of a hidden crash.** `pipefail` is not in every `/bin/sh`, and misses `model; echo done`. Requiring a close
+of every rank would break programs that simply end. Going by aborts alone misses SIGKILL. So an unclosed rank has crashed
+if it aborted, or if every one of its streams has steps left before the job's end. A run with no end cannot tell a
+killed rank from one that chose to stop, if its command hides the status.
+
+**Who asks.** A status for each supervisor would send 10,000 ranks to each of 1,000 machines. `JudgeExits` shares one
+survey among all who ask, and answers with the missing ranks alone.
+
+**When a close detaches.** The first plan was "only at the exit with 0". But one rank of an `mpirun` may close long
+before its siblings, whose producers it would then hold for ever, and a reader may work on for hours after its close.
+So a process that lives on for half of `lost` has meant it too, unless a rank of its component is dead. The case of
+`jobs/13` thus rests on no clock. The pending detach is kept in the coordinator's own record, so brokers see an ordinary
+closed consumer.
+
+**When to restart a dead rank whose launcher hangs.** At `lost`, its partners have failed already, and one without
+checkpoints ends the run. Hence 0.6 of it, and only for a task that can restart.
+
+## What stays
+
+- A Slurm job that loses all nodes but its first ends some time after `lost` (`K32`). One traced run, with `lost` at
+  20 s, took 35 s: 4 s until the silences began to count, 3 s to tell the coordinator and end the ranks, 4 s for `down`,
+  and 4 s for an `srun` that waits for dead nodes. Each is a bounded wait.
+- If both holders' nodes are silent and keep their locks, the job ends with 75 after `lost` (`K33`). Silence does not
+  prove that their disks are free.
+- Restarts have no back-off.
