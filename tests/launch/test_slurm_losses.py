@@ -143,7 +143,7 @@ def test_the_supervisor_asks_for_losses_by_no_broker_that_may_be_among_them(monk
         ways[type(request)] = via and via.address
         if isinstance(request, m.OfferSpare):
             losses.stop()
-        return Mock(absent=[absence])
+        return m.Losses(1, [absence], 1, False)
 
     monkeypatch.setattr(admin, "_ask", answer)
     monkeypatch.setattr("gridlink.launch.locks.holder", lambda *_: None)

@@ -64,6 +64,7 @@ if link.component == "ocean":
     put(link, *range(0, 200, 10))
 elif not os.path.exists("crashed"):
     read(link, 0)
+    LAST_CALL
     link.close()
     run = gridlink.RunHandle(os.environ["GRIDLINK_RUN"])
     while (now := run.status()).inputs and "closed" not in [each.kind for each in now.causes]:
@@ -76,20 +77,21 @@ link.close()
 """
 
 
-def crash_after_closing(start_run, **air):
+def crash_after_closing(start_run, last_call="pass", **air):
     command = {"command": "python model.py"}
     run = start_run(pair(command, command | air), up=False)
-    (run.path / "model.py").write_text(SLOW_TO_CRASH)
+    (run.path / "model.py").write_text(SLOW_TO_CRASH.replace("LAST_CALL", last_call))
     return run, run.start(gridlink_command("run", run.file, "--dir", run.dir))
 
 
-def test_a_reader_loses_no_step_between_its_close_and_its_crash(start_run):
-    _, process = crash_after_closing(start_run)
+@pytest.mark.parametrize("detach_on_close", [False, True])
+def test_a_reader_loses_no_step_between_its_close_and_its_crash(start_run, detach_on_close):
+    _, process = crash_after_closing(start_run, detach_on_close=detach_on_close)
     assert "Restarting it" in process.result()
 
 
 def test_if_it_had_detached_itself_its_crash_fails_that_job_and_not_the_next(start_run):
-    run, process = crash_after_closing(start_run, detach_on_close=True)
+    run, process = crash_after_closing(start_run, "link.detach()")
     assert process.wait() == 1 and "air was detached" in process.output
     again = run.start(gridlink_command("run", run.file, "--dir", run.dir))
     assert "goes on without it" in again.result()
