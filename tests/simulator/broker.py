@@ -66,7 +66,7 @@ class Broker(Process):
     def __init__(self, world, name, machine, disk, store):
         super().__init__(world.clock, name, machine)
         self._world, self._random, self._store = world, world.random, store
-        self.disk = disk
+        self.disk, disk.clock = disk, world.clock
         self.leaving = False
         self.exited = lambda: None
         self._writes, self._writers, self.lines = {}, {}, Lines()
@@ -134,12 +134,14 @@ class Broker(Process):
     def work(self, pool, job, done, failed):
         def run():
             self._writes.pop(job, None)
+            calls = self.disk.calls
             try:
                 outcome = partial(done, job())
             except _EXPECTED as error:
                 outcome = partial(failed, error.with_traceback(None))
             timeout = pool == "store" and not self._store.reachable()
-            self.later(self._random.uniform(0, 3) if timeout else self._takes(pool), outcome)
+            delay = self._random.uniform(0, 3) if timeout else self._takes(pool)
+            self.later(delay + (self.disk.backlog() if self.disk.calls > calls else 0), outcome)
 
         if pool == "disk":
             self._writes[job] = None
@@ -221,6 +223,9 @@ class Peer:
         end = self._end
         cut = end._network.severed(end.machine, end.other.machine)
         return float("inf") if self.closed or cut else 0.0
+
+    def quiet(self):
+        return inf if self.closed else self._end.quiet()
 
     def is_stopped(self):
         return False

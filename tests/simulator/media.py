@@ -2,6 +2,7 @@
 
 import errno
 from functools import cached_property
+from math import inf
 from types import SimpleNamespace
 
 import numpy as np
@@ -37,6 +38,10 @@ class Disk:
         self.flaky = False
         """Whether half of its calls fail, as while a file server restarts."""
         self.room = 1 << 40
+        self.clock = SimpleNamespace(now=0.0)
+        self.seconds_a_call = 0
+        """Reads and writes take so long, one after another, and advance all the while."""
+        self.calls, self._busy_until = 0, -inf
         self._removed, self._last_made = {}, {}
 
     @cached_property
@@ -52,6 +57,7 @@ class Disk:
     def write(self, shard, number, offset, chunks):
         """A torn write leaves any of its blocks, in a file of any length."""
         content = b"".join(map(bytes, chunks))
+        self._occupy()
         assert offset % self.block == len(content) % self.block == 0
         if not (offset or self.lends_descriptors):
             self._last_made[shard] = number
@@ -77,6 +83,7 @@ class Disk:
         self._may_fail()
 
     def read(self, shard, number, offset, size):
+        self._occupy()
         self._may_fail()
         if self.unreadable:
             raise OSError(errno.EIO, "I/O error")
@@ -93,6 +100,16 @@ class Disk:
     def steps(self):
         """Its calls take no time: a stuck disk's jobs are not begun."""
         return []
+
+    def quiet(self):
+        return max(0.0, self.clock.now - self._busy_until)
+
+    def backlog(self):
+        return max(0.0, self._busy_until - self.clock.now)
+
+    def _occupy(self):
+        self.calls += 1
+        self._busy_until = max(self._busy_until, self.clock.now) + self.seconds_a_call
 
     def remove(self, shard, numbers):
         for name in ((shard, number) for number in numbers):

@@ -3,6 +3,7 @@
 from collections import Counter, deque
 from functools import partial
 from itertools import product
+from math import inf
 
 import msgspec
 from xxhash import xxh3_64
@@ -114,10 +115,22 @@ class End:
         self._flight = deque()
         self._due = 0
         self._last = 0.0
+        self._body_came = -inf
 
     @property
     def unread(self):
         return len(self._flight) + len(self.other.inbox)
+
+    def last_sent(self):
+        return _decode(self._flight[-1][0])
+
+    def quiet(self):
+        """A body that is on its way comes bit by bit, for as long as its sender sends."""
+        other, network = self.other, self._network
+        sends = other.process and other.process.running and not other.held
+        if sends and not network._is_broken(self) and any(body for _, body in other._flight):
+            self._body_came = network.clock.now
+        return network.clock.now - self._body_came
 
     def own(self, process):
         self.process, self.rank = process, getattr(process, "key", None)
@@ -183,6 +196,8 @@ class End:
                 other.accept()
             if other.open:
                 other.inbox.append(item)
+                if item[1]:
+                    other._body_came = self._network.clock.now
                 other.arrived()
 
     def accept(self):

@@ -53,6 +53,9 @@ class Channel:
             self.end.send(*self.unsent.pop(0))
         return not self.unsent
 
+    def is_between_frames(self):
+        return True
+
     def give_up_sending(self):
         self.unsent.clear()
 

@@ -2,6 +2,7 @@
 
 import gc
 import logging
+from math import inf
 from typing import Literal
 
 from gridlink.broker.net.tunnel import Tunnels
@@ -70,6 +71,13 @@ class Context:
         holder = getattr(placement, end)
         way = self.tunnels.choose(shard, holder, direct := self.peer(holder))
         return self.peer(holder, line) if way is direct else way, placement.epoch
+
+    def quiet(self, shard: str) -> float:
+        """Seconds since data came on any connection by which its near holder would send rows."""
+        if not ((placement := self.view.serving(shard)) and (near := placement.near)):
+            return inf
+        direct = self._peers.get((near.life, "data")), self._peers.get((near.life, "totals"))
+        return min((peer.quiet() for peer in (*direct, self.tunnels.to(near)) if peer), default=inf)
 
     def closed(self, peer: Peer) -> None:
         """If a broker's heartbeats have timed out, its other connections would wait in vain."""

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
+from math import inf
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -68,6 +69,9 @@ class Disk(Protocol):
     def steps(self) -> list[Step]:
         """One for each call that has yet to return. This does not block."""
 
+    def quiet(self) -> float:
+        """Seconds since a read or write last came to its next step. This does not block."""
+
 
 @dataclass
 class _OpenFile:
@@ -99,6 +103,7 @@ class FolderDisk:
         self._stages: list[mmap.mmap] = []
         self._steps: dict[int, Step] = {}
         """By thread."""
+        self._stepped_at = -inf
         self._lacking: deque[tuple[str, int]] = deque(maxlen=64)
         """The last files that were found gone or short. Each may have thousands of blobs."""
 
@@ -191,6 +196,9 @@ class FolderDisk:
     def steps(self) -> list[Step]:
         return list(self._steps.values())
 
+    def quiet(self) -> float:
+        return time.monotonic() - self._stepped_at
+
     @contextmanager
     def _watched(self) -> Iterator[None]:
         self._step(0)
@@ -200,7 +208,9 @@ class FolderDisk:
             del self._steps[threading.get_ident()]
 
     def _step(self, size: int) -> None:
-        self._steps[threading.get_ident()] = Step(time.monotonic(), size)
+        step = self._steps[threading.get_ident()] = Step(time.monotonic(), size)
+        if size:
+            self._stepped_at = step.began
 
     def _create(self, shard: str, number: int) -> _OpenFile:
         path = str(self._file(shard, number))

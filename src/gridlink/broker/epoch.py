@@ -14,6 +14,7 @@ from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.scrubber import Scrubber
 from gridlink.broker.storage.shard_store import RETRY, ReadFailed, ShardStore, Unreadable, succeeds
 from gridlink.broker.storage.write_ahead import WriteAhead
+from gridlink.util.awaited_jobs import AwaitedJobs
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.env import Peer, Pool, Timer
@@ -59,6 +60,8 @@ class ShardEpoch:
         """To be told the coupling and rank of each batch of pieces that has been folded."""
         self.fetch_first: Callable[[Sequence[Blob], Callable[[], None]], bool] | None = None
         """At a partial holder. True if some blobs have yet to come, and it will call back."""
+        self.computations = AwaitedJobs(self.env.now)
+        """Folds and bundles that are left to other threads."""
         self._served: Mapping[bytes, Blob] = {}
         self._timers: list[Timer] = []
         self._prune_at = 0
@@ -135,8 +138,10 @@ class ShardEpoch:
         readers = [self.store.reader(blob) for blob in blobs]
         size = sum(inf if blob.data is None else blob.size for blob in blobs)
         where = "turn" if pool == "compute" and 0 < size <= self.brief else pool
+        end = self.computations.begin() if where == "compute" else int
 
         def finished(result: T) -> None:
+            end()
             if not self.sealed:
                 done(result)
 
@@ -155,6 +160,7 @@ class ShardEpoch:
                 failed(error) if data is None else again()
 
         def raised(error: Exception) -> None:
+            end()
             if self.sealed:
                 return
             if isinstance(error, ReadFailed):
@@ -256,7 +262,7 @@ def _send_from_disk(
             again = partial(_send_from_disk, context, store, peer, fill, read, rotten)
             context.env.later(RETRY, again)
 
-    context.env.work("disk", read, lambda data: peer.send(fill, Body(data, fill.digest)), failed)
+    store.read_for_copy(read, lambda data: peer.send(fill, Body(data, fill.digest)), failed)
 
 
 def find_unreadable(
@@ -287,4 +293,4 @@ def _check_from(
         store.cannot_read(error)
         context.env.later(RETRY, partial(go_on, start, found))
 
-    context.env.work("disk", unreadable, checked, failed)
+    store.read_for_copy(unreadable, checked, failed)

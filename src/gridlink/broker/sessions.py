@@ -58,6 +58,8 @@ class Asked:
     failing: bool = False
     """Whether there was one at its last get too, so that one long get would have failed."""
     last: float = 0.0
+    patient_gets: int = 0
+    """How many of its last gets in a row were willing to wait a second."""
 
 
 @dataclass(slots=True, eq=False)
@@ -120,7 +122,7 @@ class RankSession:
         if asked is None or asked.time != get.time:
             asked = self.asked[get.input] = Asked(get.input, get.time, now)
         asked.tickets.append(get.ticket)
-        asked.last = now
+        asked.last, asked.patient_gets = now, 0 if get.brief else asked.patient_gets + 1
         return asked
 
     def wants(self, get: m.Get) -> bool:
@@ -154,11 +156,14 @@ class RankSession:
             self.peer.send(m.Failed(get.ticket, failure))
 
     def diagnose(self, ticket: int, diagnosis: m.Diagnosis) -> None:
-        """A deadlock is over once one of its gets has timed out."""
+        """A deadlock is over once one of its gets has timed out, unless another as long follows."""
         failure = diagnosis.failure
         asked = next((each for each in self.asked.values() if ticket in each.tickets), None)
         if asked:
             asked.why = diagnosis.text
+            is_deadlock = failure and failure.kind == "Deadlock"
+            if is_deadlock and asked.patient_gets > 1 and self.waits_on(asked.tickets[-1]):
+                ticket = asked.tickets[-1]
         if self.waits_on(ticket) and failure:
             self.fail(ticket, failure)
         elif self.waits_on(ticket):
@@ -170,14 +175,17 @@ class RankSession:
         return self.waiting is not None and self.waiting.ticket == ticket
 
     def reply(self, reply: m.Reply, body: Body | None = None) -> None:
-        self.waiting, self.last_call = None, self.env.now()
+        """The rank may wait in another call than the one that this answers."""
+        if self.waits_on(reply.ticket):
+            self.waiting, self.last_call = None, self.env.now()
         self.peer.send(reply, body)
 
     def fail(self, ticket: int, failure: Failure) -> None:
-        if self.waiting:
-            self.asked.pop(self.waiting.name, None)
-            self.last_call = self.env.now()
-        self.waiting = None
+        """Ticket 0 stands for all its calls."""
+        if self.waiting and ticket in (0, self.waiting.ticket):
+            if self.waiting.call == "get":
+                self.asked.pop(self.waiting.name, None)
+            self.waiting, self.last_call = None, self.env.now()
         self.peer.send(m.Failed(ticket, failure))
 
     def cancel(self, ticket: int) -> None:
@@ -266,11 +274,12 @@ class Sessions:
         """Other brokers have held the shard since, so these say nothing of their ranks."""
         self.by_rank = {key: each for key, each in self.by_rank.items() if each.ended is None}
 
-    def seal(self, most_idle: float) -> None:
-        """The epoch is over. Ranks attach to the next one anew, and repeat their calls.
-
-        Any may be in a call of which only the other holder knew, and needs time to repeat it.
-        """
+    def seal(self) -> None:
+        """The epoch is over. Ranks attach to the next one anew, and repeat their calls."""
         for session in self.by_rank.values():
-            session.last_call = max(session.last_call, self._env.now() - most_idle)
             session.retire()
+
+    def limit_idleness(self, seconds: float) -> None:
+        """Any rank may be in a call of which only the other holder knew, and have to repeat it."""
+        for session in self.by_rank.values():
+            session.last_call = max(session.last_call, self._env.now() - seconds)

@@ -53,6 +53,9 @@ class Peer(Protocol):
     def silence(self) -> float:
         """Seconds since the other machine last answered. Infinite once it has closed."""
 
+    def quiet(self) -> float:
+        """Seconds since data last came, if only part of a message. Infinite once it has closed."""
+
     def is_stopped(self) -> bool:
         """Whether it is a process of this host that a signal or a debugger has stopped."""
 

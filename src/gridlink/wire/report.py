@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from itertools import pairwise
+from math import inf
 from typing import Literal
 
 from msgspec import Struct
@@ -44,6 +45,8 @@ class Wait(Struct, array_like=True):
     """Of a poll's seconds, those since its last get. It may have been given up."""
     same_shards: bool = False
     """They are left out, and are those of the wait before it in its broker's report."""
+    quiet: float = inf
+    """Seconds since any of them last sent bytes."""
 
 
 class RankReport(Struct, array_like=True):
@@ -78,12 +81,16 @@ class RankReport(Struct, array_like=True):
     speed: float | None = None
     ended: bool = False
     """Its readers may have been told of its close, even if that is void now."""
-    poll: Wait | None = None
-    """A read that it polls for, unless it waits in a call."""
+    polls: list[Wait] = []
+    """The other reads that it has asked for more than once, and not had."""
     uncommitted: dict[str, int] = {}
     """By output, a put that far has. The rank commits it in any call, if it has not yet."""
     one_copy: dict[str, tuple[int, int]] = {}
     """As in `RankStatus`."""
+
+    @property
+    def waits(self) -> list[Wait]:
+        return [self.wait, *self.polls] if self.wait else self.polls
 
 
 class WaitEdge(Struct, array_like=True):
@@ -128,7 +135,7 @@ class Health(Struct, array_like=True):
 
 
 def _waits(ranks: Iterable[RankReport]) -> list[Wait]:
-    return [wait for rank in ranks if (wait := rank.wait or rank.poll)]
+    return [wait for rank in ranks for wait in rank.waits]
 
 
 def omit_repeated_shards(ranks: Iterable[RankReport]) -> None:

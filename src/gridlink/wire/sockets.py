@@ -3,6 +3,7 @@
 import socket
 import struct
 from contextlib import suppress
+from math import inf
 
 SILENCE = 4
 """Seconds after which the kernel gives up on a machine that answers nothing.
@@ -12,6 +13,10 @@ it than its kernel will take in.
 """
 _LAST_ACK = struct.Struct("56xI")
 """`tcpi_last_ack_recv` of Linux's `struct tcp_info`, in milliseconds."""
+_RECEIVED = struct.Struct("52xI72xQ")
+"""Its `tcpi_last_data_recv`, likewise, and `tcpi_bytes_received`."""
+_GREETING = 8 << 10
+"""No more bytes than these come on a connection that is made only to break again."""
 
 
 def listen(address: str) -> socket.socket:
@@ -59,6 +64,15 @@ def outlast(sock: socket.socket, seconds: float) -> None:
 def silence(sock: socket.socket) -> float:
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_ACK.size)
     return float(_LAST_ACK.unpack(info)[0] / 1000)
+
+
+def quiet(sock: socket.socket) -> float:
+    """Seconds since the network last brought data."""
+    if sock.family == socket.AF_UNIX:
+        return inf
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RECEIVED.size)
+    milliseconds, received = _RECEIVED.unpack(info)
+    return float(milliseconds / 1000 if received > _GREETING else inf)
 
 
 def address_of(sock: socket.socket) -> str:

@@ -1,5 +1,9 @@
 """What one replica tells the coordinator's survey."""
 
+from collections.abc import Callable, Iterator
+from functools import partial
+from math import inf
+
 from gridlink.broker.exchange.closes import is_void
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
@@ -20,7 +24,7 @@ _IDLE = 1.0
 
 
 def report(
-    replica: Replica, now: float, view: ClusterMetadata
+    replica: Replica, now: float, view: ClusterMetadata, quiet: Callable[[str], float]
 ) -> tuple[list[RankReport], list[WaitEdge]]:
     """A broker that no longer holds the shard still tells which ranks are connected to it."""
     role, state, sessions = replica.role, replica.state, replica.sessions.by_rank
@@ -71,10 +75,10 @@ def report(
             session.take_timing()
             found.exit_cause, found.timing = session.exit_cause, session.timing
             found.speed = session.speed
+            describe = partial(_wait, replica, session, now, wait_edges, quiet)
             if session.waiting and not _is_brief_poll(session, session.waiting, now):
-                found.wait = _wait(replica, session, session.waiting, now, wait_edges)
-            elif polled := _next_poll(session):
-                found.poll = _wait(replica, session, polled, now, wait_edges)
+                found.wait = describe(session.waiting)
+            found.polls = [*filter(None, map(describe, _polls(session, found.wait)))]
             for asked in session.asked.values():
                 asked.failure = None
             stopped = not found.wait and found.idle > _IDLE and session.peer.is_stopped()
@@ -85,22 +89,35 @@ def report(
     return ranks, merge_wait_edges(wait_edges)
 
 
+def workers_quiet(replica: Replica) -> float:
+    """Seconds since any of the rows came that its regrid workers wait for."""
+    if not isinstance(near := replica.role, NearHolder):
+        return inf
+    fetchers = (worker.fetcher for worker in near.workers.values() if worker.fetcher)
+    reads = (read for fetcher in fetchers for read in fetcher.reads.values())
+    shards = {shard for read in reads for shard in read.hastened - read.whole.keys()}
+    return min(map(near.epoch.context.quiet, shards), default=inf)
+
+
 def _is_brief_poll(session: RankSession, waiting: Waiting, now: float) -> bool:
     """Its timeout may be about to run out, so it must not complete a deadlock."""
-    polled = any(asked.tickets[-1] == waiting.ticket for asked in session.polls())
-    return polled and now - waiting.since < BRIEF
+    polls = (asked for asked in session.polls() if asked.tickets[-1] == waiting.ticket)
+    return any(asked.patient_gets < 2 for asked in polls) and now - waiting.since < BRIEF
 
 
-def _next_poll(session: RankSession) -> Waiting | None:
-    """If a rank polls several inputs, the surveys take them in turn."""
+def _polls(session: RankSession, besides: Wait | None) -> Iterator[Waiting]:
     for asked in session.polls():
-        session.asked[asked.name] = session.asked.pop(asked.name)
-        return Waiting(asked.tickets[-1], "get", asked.name, asked.time, asked.since)
-    return None
+        if not besides or besides.ticket != asked.tickets[-1]:
+            yield Waiting(asked.tickets[-1], "get", asked.name, asked.time, asked.since)
 
 
 def _wait(
-    replica: Replica, session: RankSession, waiting: Waiting, now: float, wait_edges: list[WaitEdge]
+    replica: Replica,
+    session: RankSession,
+    now: float,
+    wait_edges: list[WaitEdge],
+    quiet: Callable[[str], float],
+    waiting: Waiting,
 ) -> Wait | None:
     role, asked = replica.role, session.asked.get(waiting.name)
     since = asked.since if asked and waiting.ticket in asked.tickets else waiting.since
@@ -119,6 +136,7 @@ def _wait(
     reader = reader.slowest_part()
     wait.shards, planned = reader.awaited(session, waiting.time)
     wait.only_asks = waiting.only_asks
+    wait.quiet = min(map(quiet, wait.shards), default=inf)
     if not planned:
         wait_edges.append(WaitEdge(reader.coupling.key, "get", waiting.time, [session.rank], []))
     return wait

@@ -222,6 +222,9 @@ class Connection:
     def silence(self) -> float:
         return sockets.silence(self._channel.sock) if self._network and not self.closed else inf
 
+    def quiet(self) -> float:
+        return inf if self.closed else sockets.quiet(self._channel.sock)
+
     def is_stopped(self) -> bool:
         if self.closed or self._network:
             return False

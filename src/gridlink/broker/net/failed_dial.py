@@ -35,5 +35,8 @@ class FailedDial:
     def silence(self) -> float:
         return inf
 
+    def quiet(self) -> float:
+        return inf
+
     def is_stopped(self) -> bool:
         return False

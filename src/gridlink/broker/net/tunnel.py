@@ -69,8 +69,10 @@ class Tunnels:
         if self._direct.get(holder, direct).closed:
             self._doubts.setdefault(holder, _Doubt(shard))
         self._direct[holder] = direct
-        doubt = self._doubts.get(holder)
-        return (doubt and doubt.open_tunnel) or direct
+        return self.to(holder) or direct
+
+    def to(self, holder: Holder) -> Peer | None:
+        return doubt.open_tunnel if (doubt := self._doubts.get(holder)) else None
 
     def heard(self, life: int) -> None:
         for holder in [holder for holder in self._doubts if holder.life == life]:

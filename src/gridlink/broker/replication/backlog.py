@@ -94,6 +94,10 @@ class BacklogCopy:
         for peer in [peer for peer in self._asked if peer.closed]:
             self._ask(sorted(self._asked.pop(peer)), urgent=False)
 
+    def awaited_senders(self) -> list[Peer]:
+        """Only while a read waits for a blob."""
+        return [peer for peer, asked in self._asked.items() if not asked.isdisjoint(self._awaited)]
+
     def _fetch_first(self, blobs: Sequence[Blob], then: Callable[[], None]) -> bool:
         lacking = [blob.digest for blob in blobs if self._lacking.get(blob.digest) is blob]
         if lacking:

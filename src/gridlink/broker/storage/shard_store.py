@@ -10,6 +10,7 @@ import logging
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -20,6 +21,7 @@ from gridlink.broker.storage.batch import FILE_OF_BLOBS, Batch, Unmovable, files
 from gridlink.broker.storage.changes import Changes, replay
 from gridlink.broker.storage.shard_file import Record, read_log
 from gridlink.plan import disk_use
+from gridlink.util.awaited_jobs import AwaitedJobs
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.env import Env, Timer, gathering_time
 from gridlink.wire.messages import Checkpoint, LogEntry
@@ -27,6 +29,7 @@ from gridlink.wire.records import DiskState, Witnessed
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
 SPILL_AT = 0.75
 """The share of the memory budget past which blobs are written out, and dropped from memory."""
 RETRY = 0.5
@@ -100,6 +103,7 @@ class ShardStore:
         self._full_at = 0
         """The length past which a snapshot is due."""
         self.changes = Changes()
+        self.syncs, self.copy_reads = AwaitedJobs(env.now), AwaitedJobs(env.now)
         self.error = ""
         self._state: ShardState | None = None
         self._loose: list[Blob] = []
@@ -206,11 +210,17 @@ class ShardStore:
         No record need vouch for it. Should it rot, the disk lacks a checkpoint that the
         coordinator knows to be complete, and is not used.
         """
+        end = self.syncs.begin()
+
+        def synced() -> None:
+            end()
+            then()
+
         if durable or not isinstance(entry.write, Checkpoint):
-            return self.append(state, then)
+            return self.append(state, synced)
         last = state.checkpoint_lives(entry.component, entry.write.time)
         self._state = state
-        self._waiting.append(then)
+        self._waiting.append(synced)
         self._timer.set(RETRY if self.error else 0 if last else gathering_time(self._took))
 
     def spill(self, blobs: list[Blob], then: Callable[[], None]) -> None:
@@ -277,6 +287,18 @@ class ShardStore:
         data = blob.data
         return self._disk_reader(blob) if data is None else lambda: data
 
+    def read_for_copy(
+        self, job: Callable[[], T], done: Callable[[T], None], failed: Callable[[Exception], None]
+    ) -> None:
+        """Run a job that reads blobs to check them, or to send them to another broker."""
+        end = self.copy_reads.begin()
+
+        def ended(then: Callable[[Any], None], outcome: object) -> None:
+            end()
+            then(outcome)
+
+        self._env.work("disk", job, partial(ended, done), partial(ended, failed))
+
     def read_back(self, blobs: list[Blob], log: bool) -> Callable[[], set[Place]]:
         """A job that gives the places at which these blobs, and perhaps the log, are not sound."""
         readers = {blob.place: self._disk_reader(blob) for blob in blobs if blob.place}
@@ -328,6 +350,7 @@ class ShardStore:
             self._penalty = min(2 * self._penalty, _LONGEST_FAILING)
             self._room_needed = self.size + self._began[1] if self._full else 0
         self._state, self._loose, self._waiting = None, [], []
+        self.syncs.clear()
         self._take([])
         self.changes = Changes()
         self.error, self._erased = "", self._busy

@@ -107,6 +107,7 @@ class Input:
                 until = began + timeout / 2
             frame = self._from_source(source, time, until, deadline)
         if frame is None:
+            session.poll(self._name, time).is_brief = timeout is not None and timeout < 1
             frame = self._from_holders(time, deadline)
         self._unconfirmed, built_at = (session.attachment, frame), self._now()
         try:
@@ -247,7 +248,7 @@ class Input:
         if poll.late is not None:
             session.poller.wait(0)  # This life may have been replaced since.
         deadline += poll.extra_time()
-        get = m.Get(self._name, poll.time, True, self.assembler is None, board)
+        get = m.Get(self._name, poll.time, True, self.assembler is None, board, poll.is_brief)
         call = session.submit(get, m.Delivery)
         session.wait_until(
             call, lambda: has_late() or bool(arrived and arrived()), deadline, poll=poll

@@ -67,12 +67,14 @@ class PendingCall(Generic[R]):
             "or a disk may be full or stuck: see `gridlink status`, and start missing brokers "
             "with `gridlink up`."
         )
+        error = "PeerLost"
         if placement and placement.awaits:
             text = f"this rank's shard cannot go on: {not_back(placement.awaits)}."
         elif at_file_limit:
             text = "this process is at its limit of open files, and cannot dial its brokers."
         elif stall := stall if isinstance(message, m.Call) else self.why:
             text = f"{stall} If they are only slow, raise timeouts.stalled."
+            error = "PeerStalled"
         reads = isinstance(message, m.Get | m.GetOldestRead | m.GetCoverage | m.ConfirmLife)
-        kind = "PeerLost" if reads else "NotSaved"
+        kind = error if reads else "NotSaved"
         return Failure(kind, text, *who, getattr(message, "time", None))

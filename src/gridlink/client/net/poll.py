@@ -31,6 +31,8 @@ class Poll:
     heard: bool = False
     """Whether a broker has had one of its gets in hand since the last tick."""
     why: str = ""
+    is_brief: bool = False
+    """Whether its last get had a timeout of under a second."""
     given_up: deque[int] = field(default_factory=lambda: deque(maxlen=_TICKETS))
     late: Delivered | None = None
     refusals: int = 0

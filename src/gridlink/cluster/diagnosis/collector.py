@@ -4,7 +4,8 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 
 from gridlink.cluster import membership
-from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root
+from gridlink.cluster.diagnosis.headway import HeadwayLog
+from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root, Waiter
 from gridlink.cluster.diagnosis.status import overview
 from gridlink.cluster.diagnosis.wait_graph import GRAVITY, Memory, WaitForGraph
 from gridlink.cluster.membership import TICK, Broker, Membership
@@ -39,6 +40,7 @@ class WaitCollector:
     ) -> None:
         self._view, self._brokers, self._registry = view, brokers, registry
         self._name = name
+        self.headway = HeadwayLog(brokers)
         self._round = 0
         self._asked: set[Broker] | None = None
         self._answers: dict[Broker, m.WaitReport] = {}
@@ -121,7 +123,7 @@ class WaitCollector:
 
     def _rest_if_still(self, roots: list[Root], findings: Findings) -> float:
         """Models may compute for hours. No rest outlasts the time at which an error is due."""
-        ages = [wait.seconds for r in findings.ranks.values() if (wait := r.wait or r.poll)]
+        ages = [wait.seconds for r in findings.ranks.values() for wait in r.waits]
         still = min([*ages, *(r.idle for r in roots if r.kind == "computing")], default=0.0)
         longest = max(_STILL_REST, 2 * _CALM_REST * len(self._brokers.known) / 100)
         limits = longest, self._view.spec.lost / 3, *(root.left for root in roots)
@@ -162,19 +164,21 @@ class WaitCollector:
             merge_wait_edges([edge for answer in answers.values() for edge in answer.wait_edges]),
             {shard: (ticks - since) * TICK for (shard, _), since in self._unserved_since.items()},
             dict(each for answer in answers.values() for each in answer.stalled.items()),
+            self.headway.by_shard(),
+            dict(each for answer in answers.values() for each in answer.workers_quiet.items()),
         )
         graph = WaitForGraph(self._view, self._registry, findings, self._memory)
         roots, self._memory = graph.roots(), graph.memory
-        causes = _causes(roots)
+        groups = _grouped(roots)
         self._calm = bool(roots) and all(root.kind in _CALM for root in roots)
         self._still_rest = 0.0 if partial else self._rest_if_still(roots, findings)
         if not partial:
             gone = (findings.ranks.get((r.component, r.rank)) for r in roots if r.kind == "lost")
             self._registry.note_awaited(filter(None, gone), findings.ranks)
-            self._announce(roots, causes, answers)
+            self._announce(roots, _texts(groups), answers)
         inquirers, self._inquirers = self._inquirers, []
         if inquirers:
-            found = list(causes.values())
+            found = [_cause(group[0], group) for group in groups]
             status = overview(
                 self._view, self._brokers, self._registry, self._name, findings, found
             )
@@ -184,7 +188,7 @@ class WaitCollector:
     def _announce(
         self,
         roots: list[Root],
-        causes: dict[tuple[str, str], Cause],
+        texts: dict[Root, str],
         answers: dict[Broker, m.WaitReport],
     ) -> None:
         root_of = {waiter: root for root in roots for waiter in root.waiters}
@@ -192,23 +196,19 @@ class WaitCollector:
         guests = {root.component for root in gone if self._view.is_guest(root.component)}
         for guest in sorted(guests):
             self._registry.detach(m.Detach(0, guest))  # A guest's death does not end the run.
-        speakers = dict(sorted(root_of, reverse=True))
+        speakers = dict(sorted((waiter.key for waiter in root_of), reverse=True))
         for broker, answer in answers.items():
             diagnoses: dict[object, m.Diagnosis] = {}
-            for report in answer.ranks:
-                root = root_of.get((report.component, report.rank))
-                wait = report.wait or report.poll
-                if root and wait and wait.seconds >= 0.2:
-                    fails = root.due and root.component not in guests
-                    group = root.kind, root.component
-                    speaks = speakers[report.component] == report.rank
-                    aloud = speaks and _worth_logging(root, wait.seconds)
-                    failure = root.failure if fails else None
-                    diagnosis = m.Diagnosis([], causes[group].text, aloud, failure)
-                    diagnosis = diagnoses.setdefault(root if fails else (group, aloud), diagnosis)
-                    diagnosis.calls.append(
-                        (report.component, report.rank, report.life, wait.ticket)
-                    )
+            for report, wait in ((each, wait) for each in answer.ranks for wait in each.waits):
+                key = component, rank = report.component, report.rank
+                root = root_of.get(Waiter(key, "" if wait is report.wait else wait.name))
+                if root and wait.seconds >= 0.2:
+                    spared = root.only_for and component not in root.only_for
+                    fails = root.due and root.component not in guests and not spared
+                    aloud = speakers[component] == rank and _worth_logging(root, wait.seconds)
+                    told = texts[root], aloud, root.failure if fails else None
+                    diagnosis = diagnoses.setdefault(told, m.Diagnosis([], *told))
+                    diagnosis.calls.append((*key, report.life, wait.ticket))
             if diagnoses:
                 broker.peer.send(m.Diagnoses(list(diagnoses.values())))
 
@@ -240,7 +240,7 @@ def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
         first.one_copy |= report.one_copy
         first.reason = first.reason or report.reason
         first.exit_cause = first.exit_cause or report.exit_cause
-        first.poll = first.poll or report.poll
+        first.polls = first.polls or report.polls
         if _seconds(report.timing) > _seconds(first.timing):  # A rank tells only one holder.
             first.timing, first.speed = report.timing, report.speed
         if report.wait and (first.wait is None or report.wait.ticket > first.wait.ticket):
@@ -252,26 +252,39 @@ def _seconds(timing: Timing | None) -> float:
     return timing.computing + timing.waiting + timing.inside if timing else -1
 
 
-def _causes(roots: list[Root]) -> dict[tuple[str, str], Cause]:
-    """One cause for all the roots of one kind in one component, the gravest first."""
+def _grouped(roots: list[Root]) -> list[list[Root]]:
+    """The roots of one kind in one component make one cause. The gravest come first."""
     groups: dict[tuple[str, str], list[Root]] = {}
-    for root in sorted(roots, key=lambda root: (GRAVITY.index(root.kind), -root.idle)):
+    for root in sorted(roots, key=lambda root: (GRAVITY.index(root.kind), -root.idle, root.time)):
         groups.setdefault((root.kind, root.component), []).append(root)
-    causes = {}
-    for name, (first, *others) in groups.items():
-        waiters = Counter(waiter[0] for root in (first, *others) for waiter in root.waiters)
-        *some, last = sorted(waiters)
-        who = f"{', '.join(some)} and {last} wait" if some else f"{last} waits"
-        text = f"{who} for {first.component} rank {first.rank}, which {first.state}" + (
-            f", and likewise for {len(others)} more of its ranks." if others else "."
-        )
-        causes[name] = Cause(
-            kind=first.kind,
-            component=first.component,
-            rank=first.rank,
-            time=first.time,
-            text=first.state if first.kind == "deadlock" else text,
-            idle=first.idle,
-            waiters=dict(waiters),
-        )
-    return causes
+    return list(groups.values())
+
+
+def _texts(groups: list[list[Root]]) -> dict[Root, str]:
+    """A rank is told of the step that it needs, and not of another reader's."""
+    texts: dict[Root, str] = {}
+    for group in groups:
+        firsts = {root.coupling: root for root in reversed(group)}
+        by_coupling = {coupling: _cause(first, group).text for coupling, first in firsts.items()}
+        texts |= {root: by_coupling[root.coupling] for root in group}
+    return texts
+
+
+def _cause(first: Root, group: list[Root]) -> Cause:
+    ranks = {waiter.key: None for root in group for waiter in root.waiters}
+    waiters = Counter(component for component, _ in ranks)
+    *some, last = sorted(waiters)
+    who = f"{', '.join(some)} and {last} wait" if some else f"{last} waits"
+    others = len({root.rank for root in group}) - 1
+    text = f"{who} for {first.component} rank {first.rank}, which {first.state}" + (
+        f", and likewise for {others} more of its ranks." if others else "."
+    )
+    return Cause(
+        kind=first.kind,
+        component=first.component,
+        rank=first.rank,
+        time=first.time,
+        text=first.state if first.kind == "deadlock" else text,
+        idle=first.idle,
+        waiters=dict(waiters),
+    )

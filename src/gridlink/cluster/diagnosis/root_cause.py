@@ -2,11 +2,13 @@
 
 from dataclasses import dataclass, field
 from math import inf
+from typing import NamedTuple
 
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
+from gridlink.wire.messages import Headway
 from gridlink.wire.records import NO_ROOM, not_back, stalled_disks
 from gridlink.wire.report import Failure, RankReport, WaitEdge
 from gridlink.wire.status import CauseKind
@@ -14,6 +16,12 @@ from gridlink.wire.status import CauseKind
 Rank = tuple[str, int]
 _GRACE = 3.0
 _GRACE_A_SHARD = 0.025
+
+
+class Waiter(NamedTuple):
+    key: Rank
+    poll: str = ""
+    """The input that it polls, unless this stands for the call that the rank is blocked in."""
 
 
 @dataclass(eq=False)
@@ -28,7 +36,13 @@ class Root:
     left: float = inf
     """Seconds until those who wait raise `failure`."""
     idle: float = 0.0
-    waiters: list[Rank] = field(default_factory=list)
+    waiters: list[Waiter] = field(default_factory=list)
+    coupling: str = ""
+    """The one that it holds up, if it is a rank."""
+    in_transit: bool = False
+    """Whether it is only an answer that has not come, from brokers that are up."""
+    only_for: frozenset[str] = frozenset()
+    """If there are any, only these components raise `failure`."""
 
     @property
     def due(self) -> bool:
@@ -45,11 +59,17 @@ class Findings:
     """For how long each shard has been without two working holders."""
     stalled: dict[str, float] = field(default_factory=dict)
     """For how long each has waited for its disks."""
+    headway: dict[str, Headway] = field(default_factory=dict)
+    workers_quiet: dict[str, float] = field(default_factory=dict)
+
+    def quiet(self, shard: str) -> float:
+        """Seconds since its holders' long work last advanced."""
+        return self.headway[shard].quiet if shard in self.headway else inf
 
 
 class RootCauseClassifier:
     def __init__(self, view: ClusterMetadata, registry: RankRegistry, findings: Findings) -> None:
-        self._view, self._registry = view, registry
+        self._view, self._registry, self._findings = view, registry, findings
         self._ranks, self._unserved = findings.ranks, findings.unserved
         self.stalled = {s: t for s, t in findings.stalled.items() if s not in self._unserved}
         self._at_work: set[str] | None = None
@@ -147,7 +167,10 @@ class RootCauseClassifier:
         if why := self._view.placements[shard].lost:
             return _failing("brokers", key, time, f"has lost its steps: {why}", "DataLost", 0)
         placement, lost = self._view.placements[shard], self._view.spec.lost
-        left = lost - self._unserved.get(shard, -inf)
+        unserved, quiet = self._unserved.get(shard, -inf), self._findings.quiet(shard)
+        left = self.left(unserved, quiet, lost)
+        if quiet < min(unserved, lost / 2) and placement.holders:
+            return self.advancing(key, time, self._findings.headway[shard].work, left)
         if placement.awaits:
             state = f"cannot go on: {not_back(placement.awaits)}"
             return _failing("brokers", key, time, state, "PeerLost", left)
@@ -157,6 +180,13 @@ class RootCauseClassifier:
         names = self._names(shard) or "there are fewer than two"
         state = f"cannot be reached through its brokers ({names})"
         return _failing("brokers", key, time, state, "PeerLost", left)
+
+    def left(self, waited: float, quiet: float, allowed: float) -> float:
+        """Only time without progress counts against `allowed`. `stalled` caps the whole wait."""
+        return min(allowed - min(waited, quiet), max(allowed, self._view.spec.stalled) - waited)
+
+    def advancing(self, key: Rank, time: int, work: str, left: float) -> Root:
+        return _failing("brokers", key, time, f"is held up while {work}", "PeerStalled", left)
 
     def disks(self, key: Rank, shard: str, time: int) -> Root:
         state = f"is held up by {stalled_disks(self._view.placements[shard])}"

@@ -1,7 +1,7 @@
 """The run's status from a survey, and its progress from the heartbeats."""
 
+from gridlink.cluster.diagnosis.cycles import call_text
 from gridlink.cluster.diagnosis.root_cause import Findings
-from gridlink.cluster.diagnosis.wait_graph import call_text
 from gridlink.cluster.generations import awaited
 from gridlink.cluster.membership import BrokerRecord, Membership, natural_order
 from gridlink.cluster.metadata import ClusterMetadata

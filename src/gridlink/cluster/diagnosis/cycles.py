@@ -1,0 +1,151 @@
+"""Finds the ranks that wait for each other.
+
+A cycle is a deadlock only if every rank in it already stood where it does at the survey before. A
+rank between brief polls may yet do something else, so its cycle must last for `stalled`.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Container, Iterator, Mapping
+
+from gridlink.cluster.diagnosis.root_cause import Rank, Root, Waiter
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.config.coupling import Coupling
+from gridlink.wire.report import BRIEF, Failure, RankReport, Wait
+
+Edges = dict[object, list[object]]
+Standing = tuple[object, ...]
+"""A life, what it waits for, and how far it has put and read. It is the same through all polls."""
+
+
+class CycleFinder:
+    def __init__(
+        self,
+        view: ClusterMetadata,
+        ranks: Mapping[Rank, RankReport],
+        waits: Mapping[Waiter, Wait],
+        earlier: Mapping[Standing, float],
+    ) -> None:
+        self._view, self._ranks, self._waits = view, ranks, waits
+        self.still: dict[Standing, float] = {}
+        """How long each wait had lasted, when a survey first found its rank standing so."""
+        self._still_for: dict[Waiter, float] = {}
+        """Of those that an earlier survey found."""
+        for waiter, wait in waits.items():
+            standing = _standing(ranks[waiter.key], wait)
+            since = self.still[standing] = min(earlier.get(standing, wait.seconds), wait.seconds)
+            if standing in earlier:
+                self._still_for[waiter] = wait.seconds - wait.unasked - since
+
+    def find(self, needs: Edges, claimed: Container[object]) -> Iterator[tuple[Root, list[object]]]:
+        """Each cycle with its nodes. The caller adds all that leads to it to `claimed`."""
+        for cycle in _cycles(needs, self._is_deadlocked, claimed):
+            yield self._root(cycle, "Deadlock"), cycle
+        if any(waiter.poll and self._is_stalled(waiter) for waiter in self._still_for):
+            roots = {need: None for each in needs.values() for need in each}
+            polls: Edges = {root: self._polls_of(root) for root in roots if isinstance(root, Root)}
+            for cycle in _cycles(needs | polls, self._is_stalled, claimed):
+                yield self._root(cycle, "PeerStalled"), cycle
+
+    def _is_deadlocked(self, waiter: Waiter) -> bool:
+        wait = self._waits[waiter]
+        may_time_out = wait.call == "get" and wait.seconds < BRIEF
+        return waiter in self._still_for and not (waiter.poll or may_time_out)
+
+    def _is_stalled(self, waiter: Waiter) -> bool:
+        return self._still_for.get(waiter, 0.0) >= self._view.spec.stalled
+
+    def _polls_of(self, root: Root) -> list[object]:
+        """Those that its rank has not given up, if it is a live one."""
+        report = self._ranks.get(key := (root.component, root.rank))
+        if not (report and root.coupling and root.kind in ("computing", "behind")):
+            return []
+        stalled = self._view.spec.stalled
+        return [Waiter(key, wait.name) for wait in report.polls if wait.unasked < stalled]
+
+    def _root(self, nodes: list[object], error: str) -> Root:
+        """A guest never ends the run. If one is in the cycle, the error is its own."""
+        cycle = [node for node in nodes if isinstance(node, Waiter)]
+        at = cycle.index(min(cycle))
+        cycle = cycle[at:] + cycle[:at]
+        steps = [f"{_name(each.key)} in {call_text(self._waits[each])}" for each in cycle[:8]]
+        first, time = cycle[0].key, self._waits[cycle[0]].time
+        chain = ", which waits for ".join([*steps[1:], _name(first)])
+        text = f"deadlock: {steps[0]} waits for {chain}. {self._way_out(cycle)}"
+        root = Root("deadlock", *first, time, text, Failure(error, text, *first, time), 0)
+        root.only_for = frozenset(filter(self._view.is_guest, (each.key[0] for each in cycle)))
+        return root
+
+    def _way_out(self, cycle: list[Waiter]) -> str:
+        view = self._view
+        for waiter, ((reader, _), _) in zip(cycle, [*cycle[1:], cycle[0]], strict=True):
+            wait = self._waits[waiter]
+            held = waiter.key[0], wait.name, reader
+            for coupling in view.couplings.values() if wait.call == "put" else ():
+                ends = coupling.producer, coupling.input.output, coupling.consumer
+                if ends == held and is_overdue(view, coupling, wait.time):
+                    last = view.components[reader].checkpoint
+                    return (
+                        f"{reader} has completed no checkpoint since t={last}, and is two "
+                        "intervals overdue. Have all its ranks call checkpoint(), or raise its "
+                        "checkpoint_every."
+                    )
+        return "Put before getting, give one input a lag, or raise max_behind."
+
+
+def is_overdue(view: ClusterMetadata, coupling: Coupling, time: int) -> bool:
+    """Whether the put at this time is held for the consumer's next checkpoint."""
+    checkpoint = view.components[coupling.consumer].checkpoint
+    return coupling.checkpoint_every != 0 and coupling.overdue_from(checkpoint) <= time
+
+
+def call_text(wait: Wait) -> str:
+    return f'{wait.call}("{wait.name}", t={wait.time})'
+
+
+def reverse(edges: Edges) -> Edges:
+    found: Edges = defaultdict(list)
+    for node, others in edges.items():
+        for other in others:
+            found[other].append(node)
+    return found
+
+
+def _name(key: Rank) -> str:
+    return f"{key[0]} rank {key[1]}"
+
+
+def _standing(report: RankReport, wait: Wait) -> Standing:
+    call = wait.name, wait.time, wait.ticket if wait.call == "put" else 0
+    progress = sum(report.outputs.values()), sum(report.inputs.values()), report.checkpoints
+    return report.component, report.rank, report.life, call, progress
+
+
+def _cycles(
+    needs: Edges, is_stuck: Callable[[Waiter], bool], claimed: Container[object]
+) -> Iterator[list[object]]:
+    stuck = _leading_to_cycles(needs, is_stuck)
+    for node in stuck:
+        path: dict[object, int] = {}
+        while node not in path and node not in claimed:
+            path[node] = len(path)
+            node = next(filter(stuck.__contains__, needs[node]))
+        if node in path:
+            yield list(path)[path[node] :]
+
+
+def _leading_to_cycles(needs: Edges, is_stuck: Callable[[Waiter], bool]) -> dict[object, None]:
+    """A call needs all that it waits for. A rank that polls goes on with any of its reads."""
+    stuck = {node: None for node in needs if not isinstance(node, Waiter) or is_stuck(node)}
+    counts = Counter({node: sum(need in stuck for need in needs[node]) for node in stuck})
+    needed_by = reverse({node: needs[node] for node in stuck if counts[node]})
+
+    def is_free(node: object) -> bool:
+        return not counts[node] or (isinstance(node, Root) and counts[node] < len(needs[node]))
+
+    free = list(filter(is_free, stuck))
+    for node in free:
+        if node in stuck:
+            del stuck[node]
+            counts.subtract(needed_by[node])
+            free += filter(is_free, needed_by[node])
+    return stuck
