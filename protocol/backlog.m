@@ -1,11 +1,13 @@
 -- A shard moves, and takes puts while its newcomer still copies the backlog. Nothing is released.
 -- A move is one step here, and put.m has its parts. It may come at any time, as a suspicion may.
+-- With TOTALS, a step stands for a finished total. Each holder makes those at its own pace.
 -- A cut is a checkpoint of every model, so one checkpoint stands for both.
 
 type Flaw: enum { none, partial_source, lender_lets_go, last_lender_only, last_put_behind,
-                  early_checkpoint, settle_unwritten, down_counts_partial, trust_partial_disk };
+                  early_checkpoint, settle_unwritten, down_counts_partial, trust_partial_disk,
+                  unfolded_behind };
 
-const FLAW: none; BROKERS: 4; STEPS: 2; MOVES: 3; DEATHS: 2;
+const FLAW: none; BROKERS: 4; STEPS: 2; MOVES: 3; DEATHS: 2; TOTALS: false;
 
 type
   Step: 0..STEPS - 1;
@@ -17,6 +19,7 @@ var
   memory, disk: array [Broker] of Copy;
   role: array [Broker] of enum { idle, whole, partial, lender };
   dead: array [Broker] of boolean;
+  shared: array [Broker] of Time;  -- the totals that it knows not to be its alone
   saved, checkpoint: Time;
   moves: 0..MOVES;
   deaths: 0..DEATHS;
@@ -45,16 +48,24 @@ procedure let_go(b: Broker); begin
 end;
 
 startstate begin
-  clear memory; clear disk; clear role; clear dead;
+  clear memory; clear disk; clear role; clear dead; clear shared;
   role[0] := whole; role[1] := whole;
   saved := 0; checkpoint := 0; moves := 0; deaths := 0; done := false;
 end;
 
 ruleset b: Broker do
-  rule "a holder gets the next put" serves() & holds(b) & saved < STEPS ==> begin
+  rule "a holder gets the next put" !TOTALS & serves() & holds(b) & saved < STEPS ==> begin
     memory[b].names := saved + 1; memory[b].has[saved] := true;
     if forall h: Broker do !holds(h) | memory[h].names > saved end then saved := saved + 1; end;
   end;
+
+  rule "it folds the next total" TOTALS & serves() & holds(b) & memory[b].names < STEPS ==> begin
+    memory[b].has[memory[b].names] := true; memory[b].names := memory[b].names + 1;
+    if forall h: Broker do !holds(h) | memory[h].names > saved end then saved := saved + 1; end;
+  end;
+
+  rule "it hears how far its partner has folded" TOTALS & serves() & holds(b) ==>
+  begin shared[b] := FLAW = unfolded_behind ? memory[b].names : saved; end;
 
   rule "it writes its disk" holds(b) & !dead[b] ==> begin disk[b] := memory[b]; end;
 
@@ -73,9 +84,12 @@ ruleset b: Broker do
         if s >= saved then memory[other].has[s] := false;
         elsif role[b] = partial then
           memory[other].has[s] := exists h: Broker do role[h] != idle & memory[h].has[s] end;
-        elsif s = saved - 1 & FLAW != last_put_behind then memory[other].has[s] := true;
+        elsif TOTALS ? s >= shared[b] : s = saved - 1 & FLAW != last_put_behind then
+          memory[other].has[s] := true;
         end;
       end;
+      clear shared;
+      if TOTALS then shared[b] := saved; shared[other] := saved; end;
       for h: Broker do
         if h != b & h != other then
           if role[h] = lender & FLAW = last_lender_only then role[h] := idle;

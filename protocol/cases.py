@@ -263,6 +263,8 @@ CASES = [
     # Rule 26
     Case("backlog", "backlog", "BROKERS=4 STEPS=2"),
     Case("backlog", "longer_backlog", "BROKERS=3 STEPS=3"),
+    Case("backlog", "backlog_of_totals", "BROKERS=3 STEPS=2 TOTALS=true"),
+    flaw("backlog", "unfolded_behind", LOST, "TOTALS=true"),
     flaw("backlog", "partial_source", LOST),
     flaw("backlog", "lender_lets_go", "two disks"),
     flaw("backlog", "last_lender_only", LOST),

@@ -28,10 +28,10 @@ class Puppet(Rank):
         self._order = action, Future()
         return self._order[1]
 
-    def put(self, *times):
+    def put(self, *times, varying=False):
         cells = self.link.cell_shapes[""]
         return self.begin(
-            lambda link: [link.put(OUTPUT, t, {FIELD: np.ones(cells)}) for t in times]
+            lambda link: [link.put(OUTPUT, t, {FIELD: np.ones(cells) + t * varying}) for t in times]
         )
 
     def get(self, *times):

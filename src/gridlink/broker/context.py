@@ -68,9 +68,12 @@ class Context:
         if placement is None:
             self.subscriptions.follow(shard)
             return None
-        holder = getattr(placement, end)
+        return self.way_to(shard, getattr(placement, end), line), placement.epoch
+
+    def way_to(self, shard: str, holder: Holder, line: Line = "data") -> Peer:
+        """To a broker that has a copy of the shard, by a tunnel if need be."""
         way = self.tunnels.choose(shard, holder, direct := self.peer(holder))
-        return self.peer(holder, line) if way is direct else way, placement.epoch
+        return self.peer(holder, line) if way is direct else way
 
     def quiet(self, shard: str) -> float:
         """Seconds since data came on any connection by which its near holder would send rows."""

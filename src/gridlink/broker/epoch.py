@@ -24,6 +24,8 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Handlers = dict[type, Callable[[Peer, Any, Any], None]]
+LastReads = dict[str, dict[int, int]]
+"""By coupling and producer rank."""
 LOG_PATIENCE = 10
 """Seconds. An epoch ends with its log's connection, so that must outlast a congested link.
 Heartbeats watch the same two machines."""
@@ -58,6 +60,8 @@ class ShardEpoch:
         """To be told the number of each write that is known to be on both disks."""
         self.note_fold: Callable[[str, int], None] = lambda *_: None
         """To be told the coupling and rank of each batch of pieces that has been folded."""
+        self.shared_totals: LastReads = {}
+        """The last that are known to be on another broker too."""
         self.fetch_first: Callable[[Sequence[Blob], Callable[[], None]], bool] | None = None
         """At a partial holder. True if some blobs have yet to come, and it will call back."""
         self.computations = AwaitedJobs(self.env.now)

@@ -8,7 +8,7 @@ import logging
 from collections.abc import Callable
 from functools import partial
 
-from gridlink.broker.epoch import ShardEpoch
+from gridlink.broker.epoch import LastReads, ShardEpoch
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.rank_state import OutputState, Retention
 from gridlink.broker.storage.shard_store import Unreadable
@@ -17,11 +17,14 @@ from gridlink.config.times.periods import ordinal
 from gridlink.plan.carryover import fold_grafting
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
+from gridlink.wire.env import Peer
 
 log = logging.getLogger(__name__)
 
 BATCH = 8
 """Pieces folded at once: each fold reads and writes the total, however many it adds."""
+_TELL_AFTER = 0.2
+"""Seconds in which the totals that are finished share one message to the other holder."""
 _HURRY_AT = 0.6
 """The share of the memory budget past which no piece waits for its batch: spills cost more."""
 
@@ -35,21 +38,35 @@ class TimeReducer:
         self._is_far = epoch.placement.far == epoch.context.me
         self._behind: dict[tuple[str, int], int] = {}
         """The oldest waiting puts of which the near holder has been told."""
+        self._untold: LastReads = {}
+        self._tell_timer = epoch.timer(self._tell_partner)
+        epoch.handlers[m.Folded] = self._hear_partner
         for _, rank, member in self._state.everyone():
             for stream in member.streams.values():
-                for key in stream.feeds:
+                for key, feed in stream.feeds.items():
+                    if self._state.couplings[key].reduced:  # The partner or a lender has these.
+                        epoch.shared_totals.setdefault(key, {})[rank] = max(feed.reads, default=-1)
                     self._fold(key, rank)
 
     def notice(self, rank: int, stream: OutputState) -> None:
-        """A piece was added to the stream."""
+        """A piece was added to the stream. It need not be the last any more."""
         for key, feed in stream.feeds.items():
             if feed.unfolded:
-                spec, last = self._state.couplings[key].input, stream.next - stream.period
-                due = not (ordinal(stream.period, last) + rank) % BATCH or stream.next in feed.cuts
-                if due or not (last + spec.lag) % spec.every or self._is_hurried():
-                    self._fold(key, rank)
-                elif len(feed.unfolded) > BATCH:
-                    self._report(key, rank, feed)
+                self._fold(key, rank)
+
+    def _finished(self, key: str, rank: int, read: int) -> None:
+        self._untold.setdefault(key, {})[rank] = read
+        self._tell_timer.set(_TELL_AFTER)
+        if self._folded:
+            self._folded(key, rank, read)
+
+    def _tell_partner(self) -> None:
+        epoch, reads, self._untold = self._epoch, self._untold, {}
+        epoch.context.peer(epoch.partner).send(m.Folded(epoch.shard, epoch.number, reads))
+
+    def _hear_partner(self, _: Peer, folded: m.Folded, __: None) -> None:
+        for key, reads in folded.reads.items():
+            self._epoch.shared_totals.setdefault(key, {}).update(reads)
 
     def _report(self, key: str, rank: int, feed: Retention) -> None:
         """It is the near holder that gives credit, and it cannot see the far one's backlog."""
@@ -92,8 +109,8 @@ class TimeReducer:
             self._busy.discard(name)
             if times[0] in feed.unfolded:  # or else it was released meanwhile
                 read = feed.folded(coupling, times, result)
-                if read is not None and self._folded:
-                    self._folded(key, rank, read)
+                if read is not None:
+                    self._finished(key, rank, read)
             self._epoch.note_fold(key, rank)
             self._fold(key, rank)
 

@@ -90,8 +90,8 @@ class Tunnels:
                 peer.close()
         if not self._doubts:
             return False
-        holders, dug = self._holders(), False
-        for holder in [holder for holder in self._direct if holder.life not in holders]:
+        holders, reachable, dug = self._holders(), self._destinations(), False
+        for holder in [holder for holder in self._direct if holder.life not in reachable]:
             del self._direct[holder]
             self._settle(holder)
         patience = PATIENCE * (1 + len(self._doubts) // _DOUBTS_A_ROUND)
@@ -107,7 +107,7 @@ class Tunnels:
         return dug
 
     def pipe(self, peer: Peer, tunnel: m.Tunnel) -> None:
-        if holder := self._holders().get(tunnel.life):
+        if holder := self._destinations().get(tunnel.life):
             onward = self._env.dial(holder.address)
             self._other_ends[peer], self._other_ends[onward] = onward, peer
             self.pipes[peer], self.pipes[onward] = onward.send, peer.send
@@ -150,6 +150,11 @@ class Tunnels:
         doubt = self._doubts.pop(holder, None)
         if doubt and doubt.tunnel:
             doubt.tunnel.close()
+
+    def _destinations(self) -> dict[int, Holder]:
+        """An epoch that has yet to begin may need its spares."""
+        beginning = (each for each in self._view.placements.values() if not each.active)
+        return self._holders() | {spare.life: spare for each in beginning for spare in each.spares}
 
     def _holders(self) -> dict[int, Holder]:
         placements = self._view.placements.values()

@@ -8,12 +8,11 @@ from collections.abc import Callable, Sequence
 from itertools import islice
 from weakref import WeakValueDictionary
 
-from gridlink.broker.epoch import BLOBS_A_TURN, ShardEpoch, find_unreadable
+from gridlink.broker.epoch import BLOBS_A_TURN, LastReads, ShardEpoch, find_unreadable
 from gridlink.broker.state.blob import Blob
 from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.shard_store import RETRY, SPILL_AT
 from gridlink.config.times.periods import longest
-from gridlink.plan.summary import UNFOLDED
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Peer
@@ -29,22 +28,25 @@ _MOST_ROUNDS = 20
 """Of asking for blobs that the partner has released, and this holder has yet to."""
 
 
-def backlog_of(state: ShardState) -> dict[bytes, Blob]:
+def backlog_of(state: ShardState, shared_totals: LastReads) -> dict[bytes, Blob]:
     """The blobs that may be copied late, because both earlier holders are sure to have had them.
 
-    An output's last put may have reached only one, and each of them folds at its own pace.
+    An output's last put may have reached only one, and each of them folds at its own pace. So a
+    total counts only once the other has said that it has made it too.
     """
     old: dict[bytes, Blob] = {}
     recent: list[Blob | None] = []
-    for _, _, member in state.everyone():
+    for _, rank, member in state.everyone():
         for stream in member.streams.values():
             for key, feed in stream.feeds.items():
                 coupling = state.couplings[key]
-                puts = 2 * UNFOLDED if coupling.reduced else 1
-                end = stream.next - puts * longest(stream.period)
                 old |= {blob.digest: blob for blob in feed.reads.values()}
-                newest = islice(reversed(feed.reads.items()), puts)
-                recent += (blob for time, blob in newest if coupling.window(time)[1] >= end)
+                if coupling.reduced:
+                    shared = shared_totals.get(key, {}).get(rank, -1)
+                    recent += (blob for time, blob in feed.reads.items() if time > shared)
+                else:
+                    end, newest = stream.next - longest(stream.period), reversed(feed.reads.items())
+                    recent += (b for t, b in islice(newest, 1) if coupling.window(t)[1] >= end)
                 for each in (feed, *feed.cuts.values()):
                     recent += each.total, *each.unfolded.values(), *each.grafts.values()
     for blob in filter(None, recent):
