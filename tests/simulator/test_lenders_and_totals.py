@@ -91,6 +91,7 @@ def test_a_window_is_folded_though_the_next_life_puts_before_its_last_put_is_wri
         assert result(put) and result(archive.get(3)) == [3]
 
     def short_of_memory(world, *ranks):
+        sleep(5)
         memory = world.brokers[far_holder(world)].node._context.memory
         memory.budget = memory._most = 1
         script(world, *ranks)

@@ -203,8 +203,7 @@ class WaitCollector:
                 key = component, rank = report.component, report.rank
                 root = root_of.get(Waiter(key, "" if wait is report.wait else wait.name))
                 if root and wait.seconds >= 0.2:
-                    spared = root.only_for and component not in root.only_for
-                    fails = root.due and root.component not in guests and not spared
+                    fails = root.due and root.component not in guests
                     aloud = speakers[component] == rank and _worth_logging(root, wait.seconds)
                     told = texts[root], aloud, root.failure if fails else None
                     diagnosis = diagnoses.setdefault(told, m.Diagnosis([], *told))

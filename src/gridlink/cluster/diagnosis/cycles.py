@@ -63,7 +63,6 @@ class CycleFinder:
         return [Waiter(key, wait.name) for wait in report.polls if wait.unasked < stalled]
 
     def _root(self, nodes: list[object], error: str) -> Root:
-        """A guest never ends the run. If one is in the cycle, the error is its own."""
         cycle = [node for node in nodes if isinstance(node, Waiter)]
         at = cycle.index(min(cycle))
         cycle = cycle[at:] + cycle[:at]
@@ -71,9 +70,7 @@ class CycleFinder:
         first, time = cycle[0].key, self._waits[cycle[0]].time
         chain = ", which waits for ".join([*steps[1:], _name(first)])
         text = f"deadlock: {steps[0]} waits for {chain}. {self._way_out(cycle)}"
-        root = Root("deadlock", *first, time, text, Failure(error, text, *first, time), 0)
-        root.only_for = frozenset(filter(self._view.is_guest, (each.key[0] for each in cycle)))
-        return root
+        return Root("deadlock", *first, time, text, Failure(error, text, *first, time), 0)
 
     def _way_out(self, cycle: list[Waiter]) -> str:
         view = self._view

@@ -41,8 +41,6 @@ class Root:
     """The one that it holds up, if it is a rank."""
     in_transit: bool = False
     """Whether it is only an answer that has not come, from brokers that are up."""
-    only_for: frozenset[str] = frozenset()
-    """If there are any, only these components raise `failure`."""
 
     @property
     def due(self) -> bool:
