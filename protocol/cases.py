@@ -210,6 +210,8 @@ CASES = [
     flaw("trace", "stop_waiting", TWO_VERSIONS, "BAD_DISKS=1"),
     flaw("trace", "keep_failed_log", TWO_VERSIONS),
     flaw("trace", "discard_counts_as_written", "untraced"),
+    flaw("trace", "saved_before_compared", TWO_VERSIONS),
+    flaw("trace", "stop_forgives", TWO_VERSIONS),
     flaw("trace", "no_log_no_loss", TWO_VERSIONS),
     flaw("trace", "needs_both_logs", "never refused", "BAD_DISKS=1"),
     flaw("trace", "lag_unrecorded", TWO_VERSIONS),

@@ -3,7 +3,7 @@
 
 type Flaw: enum { none, far_alone, stop_waiting, keep_failed_log, discard_counts_as_written,
                   no_log_no_loss, needs_both_logs, lag_unrecorded, lag_only_told, lag_ends_early,
-                  both_lagged_refused };
+                  both_lagged_refused, saved_before_compared, stop_forgives };
 
 const
   FLAW: none; PUTS: 3;
@@ -100,6 +100,15 @@ rule "the source decides" cut & outcome = undecided ==> begin
   if FLAW = no_log_no_loss | (has_log[0] & has_log[1] & FLAW != both_lagged_refused)
      | ((trusted(0) | trusted(1)) & FLAW != needs_both_logs)
   then outcome := resumed; else outcome := refused; end;
+end;
+
+rule "the run is stopped and started" outcome = refused & FLAW = stop_forgives ==>
+begin outcome := resumed; end;
+
+ruleset step: 1..PUTS do
+  rule "far saves a replay with other bytes"
+    outcome = resumed & ((kept(0) < step & kept(1) < step) | FLAW = saved_before_compared) ==>
+  begin assert step > seen "a step has two versions"; end;
 end;
 
 invariant "no step gets two versions in silence" outcome = resumed -> kept(0) >= seen | kept(1) >= seen;

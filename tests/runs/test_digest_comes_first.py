@@ -7,6 +7,7 @@ import time
 from itertools import count, islice
 
 import pytest
+from msgspec.structs import replace
 
 import gridlink
 from gridlink.broker.disk import FolderDisk
@@ -300,14 +301,29 @@ def untraced(begin):
     return run
 
 
-def test_a_replay_that_no_disk_can_check_is_refused_until_the_next_job(untraced):
+def assert_refused_until_excused(run, *producers):
+    """Of a stopped run. After one job under "keep-first", they may be exact again."""
+    exact = run.spec
+    for name in producers:
+        with pytest.raises(gridlink.ReplayMismatch, match="could not be compared"):
+            run.up().link(name)
+        run.down()
+        lenient = {name: replace(exact.components[name], replay="keep-first")}
+        run.spec = replace(exact, components=exact.components | lenient)
+        run.up().link(name).close()
+        run.down()
+        run.spec = exact
+
+
+def test_a_replay_that_no_disk_can_check_is_refused_until_the_user_allows_it(untraced):
     with pytest.raises(gridlink.ReplayMismatch, match="could not be compared"):
         restart(untraced, [])
     untraced.down()
+    assert_refused_until_excused(untraced, "ocean")
     put(untraced.up().link("ocean"), 20, 30, 40)
 
 
-def test_one_job_is_refused_however_many_shards_lack_their_digests(story):
+def test_each_producer_is_refused_whose_shard_lacks_its_digests(story):
     run = story(model("ocean", puts=True) + model("ice", puts=True))
     links = run.link("ocean", broker="b1"), run.link("ice", broker="b2")
     for link in links:
@@ -318,6 +334,7 @@ def test_one_job_is_refused_however_many_shards_lack_their_digests(story):
     with pytest.raises(gridlink.ReplayMismatch, match="could not be compared"):
         run.up().link("ocean")
     down = cli("down", "--dir", run.dir)
+    assert_refused_until_excused(run, "ocean", "ice")
     put(run.up().link("ocean"), 0), put(run.link("ice"), 0)
     assert down.returncode and "steps of ice" in down.stderr
 
@@ -335,6 +352,7 @@ def test_down_tells_if_no_producer_was_told(begin):
     run.up().link("air")
     with pytest.raises(gridlink.NotSaved, match="cannot compare the replay"):
         run.down()
+    assert_refused_until_excused(run, "ocean")
     put(run.up().link("ocean"), 20, 30)
 
 

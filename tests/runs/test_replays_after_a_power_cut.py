@@ -1,7 +1,6 @@
 """Steps that were only in memory are gone after a power cut, but their digests are not."""
 
 import shutil
-from contextlib import nullcontext
 
 import pytest
 
@@ -54,7 +53,23 @@ def test_a_lost_step_that_is_put_with_other_values_raises(begun):
         with pytest.raises(gridlink.ReplayMismatch, match="before a power cut"):
             put_other_values(ocean, 40)
         ocean = begun[0].link("ocean", broker="b1")
+    assert ocean.next_time("out") == 40
+    put(ocean, 40)
     put_other_values(ocean, 50)
+
+
+@pytest.mark.parametrize("wait", [True, False])
+def test_a_replay_that_differs_after_a_power_cut_is_not_served(story, wait):
+    run = story(pair(max_behind=20), brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    exchange(ocean, air, 0)
+    ocean.abort(), air.abort()
+    ocean, air = cut_the_power(run, 0), run.link("air", broker="b2")
+    with pytest.raises(gridlink.ReplayMismatch):
+        ocean.put("out", 0, {"x": values(0) + 0.5}, wait=wait).wait()
+    with pytest.raises(gridlink.Timeout):
+        air.get("ocean", 0, timeout=2)
+    exchange(ocean, air, 0)
 
 
 @pytest.mark.parametrize("mishap", ["near's disk", "far's disk", "an earlier move", "a read error"])
@@ -124,19 +139,15 @@ def test_the_digests_outlast_a_failover_and_a_second_power_cut(begun):
         put_other_values(ocean, 30)
 
 
-@pytest.mark.parametrize("went_past", [False, True])
-@pytest.mark.parametrize("original", [False, True])
-def test_after_a_second_power_cut_the_first_version_stands_unless_the_model_went_past_it(
-    begun, original, went_past
-):
+def test_after_a_second_power_cut_the_first_version_still_stands(begun):
     run, _ = begun
-    put(ocean := cut_the_power(run, 40), *range(ocean.restart_time, 40, 10))
-    with pytest.raises(gridlink.ReplayMismatch):
-        put_other_values(ocean, 40)
-    put(ocean, *[50] * went_past)
-    put(ocean := cut_the_power(run, 40), *range(ocean.restart_time, 40, 10))
-    with pytest.raises(gridlink.ReplayMismatch) if original == went_past else nullcontext():
-        (put if original else put_other_values)(ocean, 40)
+    for _ in range(2):
+        put(ocean := cut_the_power(run, 40), *range(ocean.restart_time, 40, 10))
+        with pytest.raises(gridlink.ReplayMismatch):
+            put_other_values(ocean, 40)
+        with pytest.raises(gridlink.UsageError, match="the next is at t=40"):
+            put(ocean, 50)
+    put(ocean, 40, 50)
 
 
 def test_a_rewind_lets_the_lost_steps_change(begun):

@@ -7,7 +7,6 @@ from gridlink.config.spec import ComponentSpec, OutputSpec
 from gridlink.plan.field_groups import piece_order, planes_of
 from gridlink.regrid.blocks import columns
 from gridlink.wire.body import Body
-from gridlink.wire.messages import Outcome
 
 DIFFERS = "its values differ from those saved for this step before the restart, which stand"
 REPLACES = (
@@ -15,9 +14,9 @@ REPLACES = (
     "read. Those are gone, so the new ones are saved"
 )
 MISMATCHES = {
-    "exact": ("differs", "replaces"),
+    "exact": ("differs",),
     "keep-first": (),
-    "rewind": ("differs", "forgotten", "replaces"),
+    "rewind": ("differs", "forgotten"),
     "together": ("differs",),  # Only a stand-in replays.
 }
 """For each setting of `replay`, the outcomes of a put that it does not let pass."""
@@ -29,17 +28,12 @@ def explain(
     output: str,
     time: int,
     piece: Body | None,
-    outcome: Outcome,
 ) -> str:
     from gridlink.client import admin
 
     text = f"{DIFFERS}." if piece else "it cannot be compared with the step that was saved."
-    if outcome == "replaces":
-        text = f"{REPLACES}. For one version of each step, go back with `gridlink rewind`."
     if spec.replay in ("rewind", "together"):
         return f"{text} `gridlink run` now rewinds; without it, use `gridlink rewind`."
-    if outcome == "replaces":
-        return f'{text} If the model does not restart to the same bits, set replay = "rewind".'
     if piece and session.placement:
         name = f"{session.component} {session.rank} {output} {time}"
         if saved := admin.saved_piece(session._locator.folder, session.placement, name):
