@@ -191,7 +191,7 @@ class Level:
                 <= max([unread - 1, *state.lost.get(output_name(name, rank, output), ())])
                 for rank, member in members.items()
             )
-            is_unsure = spec.replay == "exact" and (is_behind or state.untraced == "untold")
+            is_unsure = spec.replay == "exact" and (is_behind or state.cannot_compare(name, spec))
             if is_unsure or state.needs_rewind(spec):
                 way = ' (if you know that it has made them again, say replay = "keep-first")'
                 raise uneven(
