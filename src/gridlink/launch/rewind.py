@@ -19,7 +19,7 @@ from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder, write_whole
-from gridlink.wire.folder import FORMAT, RunFolder
+from gridlink.wire.folder import FORMAT, WITH_CHANGEOVERS, RunFolder
 
 _WITHOUT_PROCESS = ("absent", "closed", "lost")
 
@@ -45,7 +45,8 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
             return cut, lines + _edit_again(folder, earlier)
         refuse_lost(stored_run.view, stored_run.lost_shards())
         if (manifest := folder.manifest()).format < FORMAT:  # Its release cannot read the record.
-            refuse_half_planned(manifest.run, folder, cut)
+            if manifest.format < WITH_CHANGEOVERS:
+                refuse_half_planned(manifest.run, folder, cut)
             folder.create(manifest)
         record = msgspec.msgpack.encode(stored_run.view.run.rewound(cut))
         with closing(SqliteStore(folder.store_file)) as store:

@@ -29,9 +29,11 @@ from gridlink.wire.identity import (
 from gridlink.wire.records import Holder
 from gridlink.wire.seating import Voter
 
-FORMAT = 4
-"""Format 3 has no changeovers, and no `storage.recover`. Those before it have no identity or
-digest, and in format 1 no value in etcd is deflated."""
+FORMAT = 5
+"""Format 4 lacks only fields that have defaults. Format 3 has no changeovers, and no
+`storage.recover`. Those before it have no identity or digest, and in format 1 no value in etcd is
+deflated."""
+WITH_CHANGEOVERS = 4
 OTHER_JOBS = ("PBS_JOBID", "LSB_JOBID", "FLUX_JOB_ID")
 """The variables by which schedulers other than Slurm name a job."""
 _NOWHERE = Path("/proc/removed")

@@ -22,7 +22,7 @@ from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder
 from gridlink.wire import widening
-from gridlink.wire.folder import FORMAT, RunFolder
+from gridlink.wire.folder import WITH_CHANGEOVERS, RunFolder
 
 log = logging.getLogger(__name__)
 
@@ -104,7 +104,7 @@ def refuse_earlier_carryovers(run: RunSpec, folder: RunFolder) -> None:
         from gridlink.launch.edits.upgrade.earlier_carryovers import refuse_lacking_cells
 
         refuse_lacking_cells(run, folder)
-    if folder.manifest().unnoted or folder.manifest().format < FORMAT:
+    if folder.manifest().unnoted or folder.manifest().format < WITH_CHANGEOVERS:
         from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
 
         refuse_half_planned(run, folder)

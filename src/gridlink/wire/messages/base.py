@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from gridlink.wire.report import Failure
 
-PROTOCOL = 6
+PROTOCOL = 7
 ANY = 1 << 62
 """A model time later than every other."""
 Time = Annotated[int, Meta(ge=0, le=ANY)]
