@@ -3,17 +3,19 @@
 import os
 import socket
 from contextlib import closing
+from select import select
 
 import pytest
 
 from gridlink.wire import messages as m
 from gridlink.wire.channel import Channel, Refused
-from gridlink.wire.knock import CalleeChannel, CallerChannel
+from gridlink.wire.knock import CalleeChannel, CallerChannel, new_life
 from gridlink.wire.transport import Transport
 from tests.harness import PATIENCE, wait_until
 from tests.runs.stories import exchange, pair, table
 from tests.runs.strangers import connect, framed, listeners, reply_to
 
+ANSWER = 70
 STOP = framed(m.Hello(m.PROTOCOL, "", "")) + framed(m.Stop(1))
 
 
@@ -38,7 +40,7 @@ def test_a_listener_at_a_dead_broker_s_port_can_use_nothing_that_it_hears(story)
                 heard = caller.recv(4096)
                 assert heard and run.folder.token().encode() not in heard
                 assert reply_to(live, heard) == b""  # Passed on, it is for another address.
-                caller.sendall(os.urandom(48))
+                caller.sendall(os.urandom(ANSWER))
                 assert hung_up(caller)
     exchange(ocean, air, 20, 30)
 
@@ -53,23 +55,49 @@ def test_a_handshake_that_was_overheard_cannot_be_played_again(story):
         wait_until(lambda: channel.receive() or channel.trusted)
     with connect(address) as sock:
         sock.sendall(knock)
-        assert len(sock.recv(4096)) == 48
+        assert len(sock.recv(4096)) == ANSWER
         sock.sendall(channel._handshake.said[-32:] + STOP)
         assert hung_up(sock)
     assert all(broker.state == "up" for broker in run.status().brokers)
 
 
+def test_a_call_that_is_held_until_its_broker_is_back_lets_nobody_in(story):
+    run = story(pair(), brokers=2)
+    hello = m.Hello(m.PROTOCOL, run.folder.token(), "")
+    with socket.create_server(("127.0.0.1", 0)) as stranger:
+        sock = connect(address := stranger.getsockname())
+        held = stranger.accept()[0]
+    caller = Transport(run.folder, run.spec).channel(sock)
+    caller.flush()
+    returned = Transport(run.folder, run.spec)
+    with sock, held, socket.create_server(address) as listener:
+        with connect(address) as later:  # That the caller meets the new life must not help.
+            later.setblocking(False)
+            (honest := Transport(run.folder, run.spec).channel(later)).flush()
+            with closing(returned.channel(listener.accept()[0], hello)) as callee:
+                wait_until(lambda: callee.receive() or honest.receive() or honest.trusted)
+        with connect(address) as relay:
+            relay.sendall(held.recv(4096))
+            with closing(returned.channel(listener.accept()[0], hello)) as callee:
+                wait_until(lambda: callee.receive() or select([relay], [], [], 0)[0])
+                held.sendall(relay.recv(4096))
+                with pytest.raises(Refused, match="another address"):
+                    wait_until(lambda: caller.receive() or caller.trusted)
+
+
 @pytest.mark.parametrize("advertised", [True, False])
 def test_a_translated_address_is_answered_only_if_it_is_advertised(advertised, monkeypatch):
     outside = "127.0.0.9", 7700
-    monkeypatch.setattr(socket.socket, "getpeername", lambda _: outside)
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
         connect(listener.getsockname()) as sock,
     ):
         caller, hello = CallerChannel(sock, "token"), m.Hello(m.PROTOCOL, "token", "")
-        caller.queue(hello), caller.queue(m.Ping()), caller.flush()
-        with closing(CalleeChannel(listener.accept()[0], hello, [outside] * advertised)) as callee:
+        with monkeypatch.context() as patch:
+            patch.setattr(socket.socket, "getpeername", lambda _: outside)
+            caller.queue(hello), caller.queue(m.Ping()), caller.flush()
+        aliases = [outside] * advertised
+        with closing(CalleeChannel(listener.accept()[0], hello, aliases, new_life())) as callee:
 
             def received():
                 found = callee.receive()

@@ -2,10 +2,14 @@
 
 Any user of a host may listen at a dead broker's port, and pass what comes on to a live broker. So
 the caller's knock names the address that it has reached, and a callee answers only for its own.
+That user may also hold a call until the broker is back at its address. So the answer names the
+caller's address as the callee sees it: no two living connections have the same two ends.
+
 The knock, the answer and the caller's reply each end with a proof of all that went before.
 """
 
 import hmac
+import itertools
 import os
 import socket
 from collections.abc import Collection
@@ -19,12 +23,21 @@ from gridlink.wire.channel import Channel, Received, Refused
 from gridlink.wire.messages import Hello, Message
 
 _MAGIC = b"\0gridlnk"
-_ADDRESS, _NONCE, _PROOF = 6, 16, 32
+_ADDRESS, _LIFE, _NONCE, _PROOF = 6, 16, 16, 32
 _KNOCK = len(_MAGIC) + _ADDRESS + _NONCE + _PROOF
-_ANSWERED = _KNOCK + _NONCE + _PROOF
+_ANSWERED = _KNOCK + _ADDRESS + _LIFE + _NONCE + _PROOF
 _REPLIED = _ANSWERED + _PROOF
 
 Address = tuple[str, int]
+
+_events = itertools.count()
+_first_heard: dict[bytes, int] = {}
+"""For each callee's life that has seen this process under another address, when in `_events`."""
+
+
+def new_life() -> bytes:
+    """It stands for one listener, which has its port without a break."""
+    return os.urandom(_LIFE)
 
 
 def _packed(address: Address) -> bytes:
@@ -69,6 +82,7 @@ class CallerChannel(Channel):
     def __init__(self, sock: socket.socket, token: str, reuse: bool = False) -> None:
         super().__init__(sock, None, reuse)
         self._handshake, self.trusted = _Handshake(sock, token), False
+        self._dialled = next(_events)
 
     def queue(self, message: Message, body: Body | None = None, /) -> None:
         super().queue(replace(message, token="") if type(message) is Hello else message, body)
@@ -98,16 +112,29 @@ class CallerChannel(Channel):
                 raise Refused("bytes before it was greeted")
             return []
         if self._handshake.hear(_ANSWERED):
+            self._refuse_relay()
             self._handshake.say(b"")
             self.trusted = self.must_answer = True
         return []
 
+    def _refuse_relay(self) -> None:
+        """A network that translates the caller's address looks like a relay. But a callee that
+        answered before this call was made, and answers still, has left nobody its port between."""
+        answer = self._handshake.said[_KNOCK:]
+        seen, life = answer[:_ADDRESS], answer[_ADDRESS:][:_LIFE]
+        is_direct = seen == _packed(self.sock.getsockname())
+        if not is_direct and _first_heard.setdefault(life, next(_events)) > self._dialled:
+            raise Refused("an answer for another address, which only a second call can prove true")
+
 
 class CalleeChannel(Channel):
-    def __init__(self, sock: socket.socket, expect: Hello, aliases: Collection[Address]) -> None:
+    def __init__(
+        self, sock: socket.socket, expect: Hello, aliases: Collection[Address], life: bytes
+    ) -> None:
         """`aliases` are addresses that the network translates into this socket's."""
         super().__init__(sock, replace(expect, token=""))
         self._handshake, self._aliases = _Handshake(sock, expect.token), aliases
+        self._life = life
 
     def receive(self, *read: Any) -> list[Received]:
         handshake = self._handshake
@@ -124,4 +151,4 @@ class CalleeChannel(Channel):
                 "a greeting for another address. If the network translates addresses, give "
                 "--advertise, or set network.tls = true"
             )
-        self._handshake.say(os.urandom(_NONCE))
+        self._handshake.say(_packed(self.sock.getpeername()) + self._life + os.urandom(_NONCE))

@@ -7,7 +7,7 @@ from collections.abc import Collection
 from gridlink.config.spec import RunSpec
 from gridlink.wire.channel import Channel
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.knock import Address, CalleeChannel, CallerChannel
+from gridlink.wire.knock import Address, CalleeChannel, CallerChannel, new_life
 from gridlink.wire.messages import Hello
 from gridlink.wire.sockets import peer_of
 
@@ -16,6 +16,7 @@ class Transport:
     def __init__(self, folder: RunFolder, run: RunSpec, aliases: Collection[Address] = ()) -> None:
         """`aliases` are the addresses by which others reach this process."""
         self._token, self._aliases, self._tls = folder.token(), aliases, None
+        self._life = new_life()
         if run.tls:
             from gridlink.wire.tls import Tls  # It takes long to load.
 
@@ -33,5 +34,5 @@ class Transport:
         if self._tls:
             return self._tls.channel(sock, expect, reuse)
         if expect:
-            return CalleeChannel(sock, expect, self._aliases)
+            return CalleeChannel(sock, expect, self._aliases, self._life)
         return CallerChannel(sock, self._token, reuse)
