@@ -8,11 +8,12 @@ from select import select
 import pytest
 
 from gridlink.wire import messages as m
-from gridlink.wire.channel import Channel, Refused
+from gridlink.wire import sockets
+from gridlink.wire.channel import Refused
 from gridlink.wire.knock import CalleeChannel, CallerChannel, new_life
 from gridlink.wire.transport import Transport
 from tests.harness import PATIENCE, wait_until
-from tests.runs.stories import exchange, pair, table
+from tests.runs.stories import exchange, pair
 from tests.runs.strangers import connect, framed, listeners, reply_to
 
 ANSWER = 70
@@ -111,12 +112,10 @@ def test_a_translated_address_is_answered_only_if_it_is_advertised(advertised, m
                     wait_until(received)
 
 
-@pytest.mark.parametrize("tls", [False, True])
-def test_only_a_unix_socket_of_the_same_user_is_dialled(story, tls, monkeypatch):
-    run = story(table("network", tls=tls) + pair(), brokers=2)
-    transport, (ours, theirs) = Transport(run.folder, run.spec), socket.socketpair()
-    with closing(transport.channel(ours)) as channel:
-        assert type(channel) is Channel
-    with monkeypatch.context() as patch, pytest.raises(PermissionError):
-        patch.setattr(os, "geteuid", lambda: os.getuid() + 1)
-        transport.channel(theirs)
+def test_only_a_unix_socket_of_the_same_user_is_dialled(monkeypatch):
+    with sockets.listen(address := f"@gridlink-test-{os.urandom(8).hex()}"):
+        assert sockets.is_listening(address)
+        monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+        assert not sockets.is_listening(address)
+        with pytest.raises(ConnectionRefusedError, match="another user"):
+            sockets.dial(address)

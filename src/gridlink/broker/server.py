@@ -106,7 +106,7 @@ def serve(
         # messages, than wake to cold caches for each one.
         with suppress(PermissionError):  # Only root may leave SCHED_IDLE.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    with listener, sockets.listen(local_address(card.life)) as local:
+    with listener, sockets.listening_locally(local_address(card.life)) as local:
         server = Server(folder, card, store, ended, terms)
         for sock in (listener, local):
             server.listen(sock)

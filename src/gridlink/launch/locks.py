@@ -25,6 +25,7 @@ from gridlink.util.file_errors import outwaiting
 from gridlink.util.mounts import mounts_of
 from gridlink.wire.folder import RunFolder, local_address
 from gridlink.wire.messages import PROTOCOL
+from gridlink.wire.sockets import is_listening
 
 FORK_SERVER = "gridlink-nurse"
 """The process name of local brokers' parent."""
@@ -106,11 +107,9 @@ def holder(folder: RunFolder, broker: str) -> int | None:
 def _listener(folder: RunFolder, broker: str) -> int | None:
     """Someone may have removed a live broker's lock, taking it for a stale one."""
     card = folder.card(broker)
-    with suppress(OSError), socket.socket(socket.AF_UNIX) as probe:
+    with suppress(OSError):
         if card and folder.data_dir(broker).samefile(card.data_dir):  # A copy has the same cards.
-            probe.setblocking(False)
-            probe.connect(local_address(card.life).replace("@", "\0"))
-            return card.pid
+            return card.pid if is_listening(local_address(card.life)) else None
     return None
 
 

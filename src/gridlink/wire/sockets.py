@@ -1,8 +1,11 @@
 """Opening sockets. An address is `host:port`, or `@name` for a Unix socket of this host."""
 
+import os
 import socket
 import struct
-from contextlib import suppress
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from math import inf
 
 SILENCE = 4
@@ -26,6 +29,23 @@ def listen(address: str) -> socket.socket:
     return sock
 
 
+@contextmanager
+def listening_locally(address: str) -> Iterator[socket.socket]:
+    """A Unix socket, whose queue may hold another user's call when it is closed."""
+    sock = listen(address)
+    try:
+        yield sock
+    finally:
+        _close_aside(sock)
+
+
+def is_listening(address: str) -> bool:
+    """Whether a process of this user has that Unix socket."""
+    with suppress(OSError), dial(address):
+        return True
+    return False
+
+
 def dial(address: str, watchful: bool = True) -> socket.socket:
     """Begin to connect. A failure may be raised here, or when the socket is first used."""
     family, target = _resolve(address)
@@ -34,6 +54,7 @@ def dial(address: str, watchful: bool = True) -> socket.socket:
         _prepare(sock, watchful)
         if family == socket.AF_UNIX:
             sock.connect(target)
+            _require_own(sock)
         else:
             with suppress(BlockingIOError):
                 sock.connect(target)
@@ -45,6 +66,8 @@ def dial(address: str, watchful: bool = True) -> socket.socket:
 
 def accept(listener: socket.socket, watchful: bool = True) -> socket.socket:
     sock, _ = listener.accept()
+    if sock.family == socket.AF_UNIX:
+        _require_own(sock)
     _prepare(sock, watchful)
     return sock
 
@@ -91,6 +114,20 @@ def peer_of(sock: socket.socket) -> tuple[int, int]:
         "iII", sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
     )
     return process, user
+
+
+def _require_own(sock: socket.socket) -> None:
+    """An abstract socket has no permissions, and carries the token and descriptors."""
+    if peer_of(sock)[1] != os.geteuid():
+        _close_aside(sock)
+        raise ConnectionRefusedError("another user has the other end")
+
+
+def _close_aside(sock: socket.socket) -> None:
+    """Descriptors that were sent to it close with it, and by SO_LINGER may block for ever."""
+    with suppress(OSError):
+        sock.shutdown(socket.SHUT_RDWR)
+    threading.Thread(target=os.close, args=[sock.detach()], name="close", daemon=True).start()
 
 
 def _resolve(address: str) -> tuple[socket.AddressFamily, str | tuple[str, int]]:

@@ -1,6 +1,5 @@
 """Which kind of channel a socket gets. On none does the token reach a peer that may lack it."""
 
-import os
 import socket
 from collections.abc import Collection
 
@@ -9,7 +8,6 @@ from gridlink.wire.channel import Channel
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.knock import Address, CalleeChannel, CallerChannel, new_life
 from gridlink.wire.messages import Hello
-from gridlink.wire.sockets import peer_of
 
 
 class Transport:
@@ -25,11 +23,8 @@ class Transport:
     def channel(
         self, sock: socket.socket, expect: Hello | None = None, reuse: bool = False
     ) -> Channel:
-        """As `Channel`. A Unix socket stays plain, so only this user's own is shown the token."""
+        """As `Channel`. A Unix socket stays plain: `sockets` gives none with another user."""
         if sock.family == socket.AF_UNIX:
-            if not expect and peer_of(sock)[1] != os.geteuid():
-                sock.close()
-                raise PermissionError("another user listens there")
             return Channel(sock, expect, reuse)
         if self._tls:
             return self._tls.channel(sock, expect, reuse)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from gridlink.errors import ConfigError
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest, local_address
+from gridlink.wire.sockets import is_listening
 
 RunPlace = str | os.PathLike[str] | RunFolder | None
 
@@ -183,12 +184,11 @@ def _refuse_other_host(folder: RunFolder, card: BrokerInfo) -> None:
     """As in a batch job, whose `mpirun` uses other nodes. A container may still reach it."""
     if card.host in ("", socket.gethostname()) or folder.stopped_file.exists():
         return
-    with socket.socket(socket.AF_UNIX) as probe:
-        if probe.connect_ex("\0" + local_address(card.life)[1:]):
-            raise ConfigError(
-                f"This rank runs on {socket.gethostname()}, but the brokers of {folder.path} serve "
-                f"only {card.host}. Under Slurm, start them with `gridlink run RUN.toml &`, which "
-                "needs no commands. Outside Slurm, start one on each node, as in `mpirun -pernode "
-                "gridlink broker RUN.toml --dir LOCAL_DIR --token-file FILE --listen 0.0.0.0 "
-                "--seeds A:7700,B:7700,C:7700`, and then the models with GRIDLINK_RUN=LOCAL_DIR."
-            )
+    if not is_listening(local_address(card.life)):
+        raise ConfigError(
+            f"This rank runs on {socket.gethostname()}, but the brokers of {folder.path} serve "
+            f"only {card.host}. Under Slurm, start them with `gridlink run RUN.toml &`, which "
+            "needs no commands. Outside Slurm, start one on each node, as in `mpirun -pernode "
+            "gridlink broker RUN.toml --dir LOCAL_DIR --token-file FILE --listen 0.0.0.0 "
+            "--seeds A:7700,B:7700,C:7700`, and then the models with GRIDLINK_RUN=LOCAL_DIR."
+        )
