@@ -214,7 +214,7 @@ class FolderDisk:
 
     def _create(self, shard: str, number: int) -> _OpenFile:
         path = str(self._file(shard, number))
-        file = SharedFile(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o666))
+        file = SharedFile(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
         synced = SharedFile(os.open(path, os.O_WRONLY | os.O_DSYNC))
         with suppress(OSError):  # Some file systems have only the cache.
             for each in (file, synced):

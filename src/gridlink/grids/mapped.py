@@ -24,6 +24,7 @@ import xxhash
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.cells import Cells
 from gridlink.util.module_cache import Version, version
+from gridlink.util.own_files import PRIVATE
 
 LARGE = 16 << 20
 """Bytes of a grid's file. Each rank reads a smaller one for itself."""
@@ -132,7 +133,7 @@ def _size(path: Path) -> int:
 @contextmanager
 def _turn(place: Path) -> Iterator[bool]:
     """True for one process. The others wait for it, and then go on together."""
-    place.parent.mkdir(exist_ok=True)
+    place.parent.mkdir(PRIVATE, exist_ok=True)
     with open(place.with_suffix(".lock"), "a+b") as lock:
         is_first = True
         try:

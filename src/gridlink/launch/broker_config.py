@@ -25,6 +25,7 @@ from gridlink.launch.liveness import ended
 from gridlink.launch.strays import kill_tasks_of
 from gridlink.util.durable import sync_folder
 from gridlink.util.logs import log_as_broker
+from gridlink.util.own_files import PRIVATE, secure_folder
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder, RunManifest
 from gridlink.wire.identity import Identity
@@ -102,8 +103,8 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
         # The coordinator would refuse it too, but by then a seed's etcd has run on the disk.
         if found and last.exists() and found.identity.run not in ("", last.read_text()):
             raise stamp.refusal(disk, f"belongs to another run than {last} names")
+        secure_folder(disk, PRIVATE, ())
         if found is None:
-            disk.mkdir(parents=True, exist_ok=True, mode=0o700)
             sync_folder(folder.path)
             with suppress(OSError):  # A full disk is stamped when it has room, before any shard.
                 stamp.write(disk, own)

@@ -23,6 +23,7 @@ from gridlink.errors import ConfigError
 from gridlink.launch import folder_name
 from gridlink.util.file_errors import outwaiting
 from gridlink.util.mounts import mounts_of
+from gridlink.util.own_files import ONLY_OWNER_WRITES
 from gridlink.wire.folder import RunFolder, local_address
 from gridlink.wire.messages import PROTOCOL
 from gridlink.wire.sockets import is_listening
@@ -46,7 +47,7 @@ _REMEDY = (
 def turn(folder: RunFolder) -> Iterator[int]:
     """Keep every other `up` and `down` of this folder waiting. Gives the lock's descriptor."""
     folder_name.require_usable(folder.path)
-    folder.path.mkdir(parents=True, exist_ok=True)
+    folder.secure()
     with outwaiting(open)(folder.path / "launch.lock", "ab", opener=_private) as file:
         outwaiting(_lock)(file, fcntl.F_OFD_SETLKW)
         _refuse_other_release(folder)
@@ -66,7 +67,7 @@ def _refuse_other_release(folder: RunFolder) -> None:
 
 @contextmanager
 def sole_supervisor(folder: RunFolder) -> Iterator[None]:
-    folder.path.mkdir(parents=True, exist_ok=True)
+    folder.secure()
     with outwaiting(open)(folder.path / "run.lock", "ab", opener=_private) as file:
         try:
             outwaiting(_lock)(file, fcntl.F_OFD_SETLK)
@@ -79,7 +80,7 @@ def sole_supervisor(folder: RunFolder) -> Iterator[None]:
 def claim(folder: RunFolder, broker: str) -> Iterator[None]:
     """Be this broker. The file is left empty only by an orderly end."""
     path = _file(folder, broker)
-    path.parent.mkdir(parents=True, exist_ok=True)
+    path.parent.mkdir(ONLY_OWNER_WRITES, parents=True, exist_ok=True)
     with open(path, "ab", buffering=0, opener=_private) as file:
         try:
             _lock(file, fcntl.F_SETLK)

@@ -25,10 +25,10 @@ def sync_folder(path: Path) -> None:
         os.close(descriptor)
 
 
-def make_folder(path: Path) -> None:
+def make_folder(path: Path, mode: int = 0o777) -> None:
     """Make a folder and its parents durably."""
     if not path.parent.exists():
-        make_folder(path.parent)
+        make_folder(path.parent, mode)
     with suppress(FileExistsError):  # `exist_ok` looks again, when it may have gone.
-        path.mkdir()
+        path.mkdir(mode)
     sync_folder(path.parent)

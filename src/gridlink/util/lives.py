@@ -9,13 +9,14 @@ from contextlib import suppress
 from pathlib import Path
 
 from gridlink.util.durable import make_folder, sync_folder, write_whole
+from gridlink.util.own_files import ONLY_OWNER_WRITES
 
 
 def begin_life(folder: Path, place: str) -> str:
     """Gives its name, which is empty if it may not write to the folder."""
     if place and os.access(folder, os.W_OK):
         with suppress(PermissionError):
-            make_folder(notes := folder / "lives" / place)
+            make_folder(notes := folder / "lives" / place, ONLY_OWNER_WRITES)
             (notes / (name := os.urandom(8).hex())).touch()
             sync_folder(notes)
             return f"{place}-{name}"
@@ -34,7 +35,7 @@ def is_abandoned(folder: Path, place: str, life: str) -> bool:
 def doubt_lives(folder: Path) -> None:
     """The folder has come from elsewhere in mid-job, and its lives may have gone on there."""
     if lives := [f"{note.parent.name}-{note.name}" for note in folder.glob("lives/*/*")]:
-        write_whole(folder / "lives" / "doubted", "\n".join(lives).encode(), 0o666)
+        write_whole(folder / "lives" / "doubted", "\n".join(lives).encode(), 0o644)
 
 
 def may_have_gone_on(folder: Path, place: str, life: str) -> bool:

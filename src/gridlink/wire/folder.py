@@ -15,6 +15,7 @@ from gridlink.util.checked_json import checked, with_digest
 from gridlink.util.durable import write_whole
 from gridlink.util.file_errors import GONE, PatientPath, StrictPath, confirmed, is_outage
 from gridlink.util.lives import doubt_lives
+from gridlink.util.own_files import ONLY_OWNER_WRITES, require_own, secure_folder
 from gridlink.wire import stamp
 from gridlink.wire.identity import (
     UNNAMED,
@@ -36,6 +37,7 @@ deflated."""
 WITH_CHANGEOVERS = 4
 OTHER_JOBS = ("PBS_JOBID", "LSB_JOBID", "FLUX_JOB_ID")
 """The variables by which schedulers other than Slurm name a job."""
+_TRUSTED_FOLDERS = "brokers", "data", "grids", "inheritance", "lives", "locks", "logs", "nodes"
 _NOWHERE = Path("/proc/removed")
 """Nothing is there, and nothing can be made there."""
 
@@ -221,6 +223,17 @@ class RunFolder:
             return f"{self.given_path} was removed, or its token was"
         return f"{self.given_path} was moved to {path}"
 
+    def secure(self) -> None:
+        """Make the folder, or see that it is this user's, before anything in it is used."""
+        secure_folder(self.path, ONLY_OWNER_WRITES, _TRUSTED_FOLDERS)
+
+    def refuse_open_token(self) -> None:
+        for file in self.token_file, self.tls_file:
+            if file.exists() and file.stat().st_mode & 0o077:
+                raise ConfigError(
+                    f"Other users can read {file}, which opens the run. Run: chmod 600 {file}"
+                )
+
     def create(self, manifest: RunManifest, token: str | None = None, apart: bool = False) -> None:
         """Write the manifest, any TLS key, and the token unless the folder has one.
 
@@ -228,7 +241,8 @@ class RunFolder:
         that is `apart` is one machine's part of a run, whose identity is the coordinator's to give.
         It stays in format 3 until `raise_format`, since its release may have to finish a read.
         """
-        self.path.mkdir(parents=True, exist_ok=True)
+        self.secure()
+        self.refuse_open_token()
         identity, nonce, stamping = self.identify(apart)
         if not self.token_file.exists():
             write_whole(self.token_file, (token or os.urandom(32).hex()).encode())
@@ -372,6 +386,7 @@ class RunFolder:
 
     def token(self) -> str:
         try:
+            require_own(self.token_file)
             token = self.token_file.read_text().strip()
         except (OSError, UnicodeDecodeError) as error:
             if isinstance(error, OSError) and is_outage(error):
@@ -393,8 +408,8 @@ class RunFolder:
 
     def post(self, card: BrokerInfo) -> None:
         """Announce a broker that now listens."""
-        (self.path / "brokers").mkdir(exist_ok=True)
-        self._host_dir(card.host).mkdir(exist_ok=True)
+        (self.path / "brokers").mkdir(ONLY_OWNER_WRITES, exist_ok=True)
+        self._host_dir(card.host).mkdir(ONLY_OWNER_WRITES, exist_ok=True)
         (self._host_dir(card.host) / card.name).touch()
         write_whole(self.path / "brokers" / f"{card.name}.json", msgspec.json.encode(card))
 

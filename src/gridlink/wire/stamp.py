@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.own_files import PRIVATE, secure_folder
 from gridlink.wire.identity import Identity
 
 FILE = "stamp.json"
@@ -30,7 +31,7 @@ def read(disk: Path) -> Stamp | None:
 
 
 def write(disk: Path, stamp: Stamp) -> None:
-    disk.mkdir(parents=True, exist_ok=True, mode=0o700)
+    secure_folder(disk, PRIVATE, ())
     write_whole(disk / FILE, msgspec.json.encode(stamp))
     sync_folder(disk.parent)
 

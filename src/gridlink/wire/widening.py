@@ -4,6 +4,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.own_files import ONLY_OWNER_WRITES
 
 WIDENED, REMASKED = "widened", "remasked"
 
@@ -15,7 +16,7 @@ def request(folder: Path) -> Path:
 
 def note(folder: Path, old: str, new: str, how: str = WIDENED) -> None:
     """The grids with these digests differ only in their masks."""
-    (notes := folder / how).mkdir(exist_ok=True)
+    (notes := folder / how).mkdir(ONLY_OWNER_WRITES, exist_ok=True)
     sync_folder(folder)
     write_whole(notes / f"{new}.{old}", b"")
 

@@ -23,6 +23,7 @@ from pathlib import Path
 import xxhash
 
 from gridlink.errors import ConfigError
+from gridlink.util.own_files import ONLY_OWNER_WRITES, secure_folder
 
 SOURCES = Path(__file__).with_name("sources")
 
@@ -45,6 +46,7 @@ class Library:
         self._key = self._hash_of_inputs()
         cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
         self.prefix = (prefix or cache / "gridlink" / self._key).absolute()
+        self._is_cached = prefix is None
         self.pkg_config_path = self.prefix / "lib" / "pkgconfig"
         self.cflags = [f"-I{self.prefix}/include"]
         self._static = libpython().suffix == ".a"
@@ -57,6 +59,9 @@ class Library:
         """Do nothing if it is built already. Many processes may call at once, as under make -j."""
         stamp = self.prefix / "lib" / "gridlink.built"
         try:
+            if self._is_cached:
+                secure_folder(self.prefix.parent, ONLY_OWNER_WRITES, ())
+                secure_folder(self.prefix, ONLY_OWNER_WRITES)
             if _holds(stamp, self._key):
                 return
             for folder in ("include", "lib/pkgconfig", "lib/cmake/Gridlink"):

@@ -49,7 +49,7 @@ class MarkFiles:
         if file is None or epoch != mark.epoch:
             self._disk.require_own()
             path = self._disk.path / f"{shard}{_SUFFIX}"
-            file = SharedFile(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666))
+            file = SharedFile(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600))
             self._open[shard] = mark.epoch, file
         os.pwrite(file.descriptor, _with_digest(_MARK.pack(*mark)), 0)
         if sync:

@@ -1,0 +1,78 @@
+"""Nothing of another user's is trusted, and nothing that is trusted is left open to them."""
+
+import os
+import stat
+import tempfile
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+
+from gridlink.errors import ConfigError
+from gridlink.util.file_errors import is_outage, outwaiting
+
+ONLY_OWNER_WRITES = 0o755
+"""For a new folder whose files are trusted, whatever the umask."""
+PRIVATE = 0o700
+
+
+def require_own(path: Path) -> None:
+    """Both a link, and what it leads to. Root needs no token, so its files are trusted too."""
+    owners = {path.lstat().st_uid}
+    with suppress(FileNotFoundError):
+        owners.add(path.stat().st_uid)
+    for owner in owners - {os.geteuid(), 0}:
+        if owner != _owner_of_new_files(path if path.is_dir() else path.parent):
+            raise ConfigError(
+                f"{path} belongs to another user ({owner}), who could read or change the run. "
+                "Use a folder of your own, with only your own files in it."
+            )
+
+
+@outwaiting
+def secure_folder(path: Path, most: int, inner: Collection[str] | None = None) -> None:
+    """Make it if need be, with no more rights than `most`. All that it has must be this user's.
+
+    The same goes for those of its folders that others can write: all, or those named in `inner`.
+    """
+    if not path.parent.exists():
+        secure_folder(path.parent, ONLY_OWNER_WRITES, ())
+    path.mkdir(most, exist_ok=True)
+    require_own(path)
+    mode = stat.S_IMODE(path.stat().st_mode)
+    if excess := mode & 0o077 & ~most:
+        _take_rights(path, mode, excess)
+    try:
+        for entry in list(path.iterdir()):
+            with suppress(FileNotFoundError):
+                require_own(entry)
+                is_inner = inner is None or entry.name in inner
+                if is_inner and entry.is_dir() and entry.stat().st_mode & 0o022:
+                    _secure_inner(entry)
+    except ConfigError:
+        if excess:
+            path.chmod(mode)  # The next look must not take it for one that was always closed.
+        raise
+
+
+def _secure_inner(folder: Path) -> None:
+    """A link may lead to a folder that is rightly shared, such as a node's scratch disk."""
+    if not folder.is_symlink():
+        secure_folder(folder, ONLY_OWNER_WRITES)
+
+
+def _take_rights(path: Path, mode: int, excess: int) -> None:
+    if not mode & stat.S_ISVTX:
+        with suppress(PermissionError):
+            return path.chmod(mode & ~excess)
+    raise ConfigError(f"{path} is shared with other users. Use a folder of your own inside it.")
+
+
+def _owner_of_new_files(folder: Path) -> int | None:
+    """A file system may give this user another number, as NFS does to root."""
+    try:
+        with tempfile.TemporaryFile(dir=folder) as file:
+            return os.fstat(file.fileno()).st_uid
+    except OSError as error:
+        if is_outage(error):
+            raise
+        return None
