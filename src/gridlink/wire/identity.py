@@ -6,6 +6,7 @@ or if a move would have kept its inode. A copy that is started becomes a run of 
 """
 
 import os
+import stat
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from msgspec import Struct
 
 UNNAMED = "unnamed-"
 """With a random end, it stands for the run of a disk that was copied before it was stamped."""
+_LARGEST_MANIFEST = 64 << 20
 
 
 class Identity(Struct, frozen=True):
@@ -67,7 +69,7 @@ def has_crossed(path: Path, home: Home) -> bool:
 def original_of(path: Path, home: Home, search: bool = False) -> Path | None:
     """The folder that this one is a copy of. With `search`, also if that has been renamed, or
     put away in a folder beside it."""
-    if (os.fsencode(path), path.stat().st_ino) == (home.path, home.inode):
+    if (os.fsencode(path.resolve()), path.stat().st_ino) == (home.path, home.inode):
         return None
     places = [Path(os.fsdecode(home.path))]
     for parent in {places[0].parent, path.resolve().parent} if search else ():
@@ -76,11 +78,21 @@ def original_of(path: Path, home: Home, search: bool = False) -> Path | None:
             places += [*beside, *(folder / places[0].name for folder in beside)]
     for place in places:
         with suppress(OSError, ValueError, msgspec.DecodeError):
-            theirs = msgspec.json.decode((place / "run.json").read_bytes(), type=_Located).home
+            theirs = _home_of(place)
             at_home = theirs.nonce == home.nonce and theirs.inode == place.stat().st_ino
             if at_home and not _same_folder(place, path):
                 return place
     return None
+
+
+def _home_of(place: Path) -> Home:
+    """Any user may have put anything there, such as a named pipe or an endless file."""
+    flags = os.O_RDONLY | os.O_NONBLOCK | os.O_NOFOLLOW
+    with open(place / "run.json", "rb", opener=lambda name, _: os.open(name, flags)) as file:
+        found = os.fstat(file.fileno())
+        if not stat.S_ISREG(found.st_mode) or found.st_size > _LARGEST_MANIFEST:
+            raise ValueError("it is no manifest")
+        return msgspec.json.decode(file.read(found.st_size), type=_Located).home
 
 
 def _same_folder(one: Path, other: Path) -> bool:
