@@ -2,10 +2,13 @@
 
 import locale
 import os
+import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
+import weakref
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -66,15 +69,12 @@ def tasks_of(component: str, spec: ComponentSpec) -> list[Task]:
 
 
 def launcher_task(component: str, command: str) -> Task:
-    """Two of Open MPI's launchers that start together race for one temporary folder.
+    """An enclosing job's rank variables would make a command that starts no ranks look like one.
 
-    The rank variables of an enclosing job would make a command that starts no ranks look like one.
     Its srun must pass the environment on, even in a job that was submitted with --export=NONE.
     """
-    own = f"{os.environ.get('TMPDIR', '/tmp')}/gridlink-{os.getuid()}-{component}"
-    folders = {name: os.environ.get(name, own) for name in _MPI_FOLDERS}
     exports = dict.fromkeys(("SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"), "ALL")
-    return Task(component, None, shell(command), dict.fromkeys(RANK_VARIABLES) | folders | exports)
+    return Task(component, None, shell(command), dict.fromkeys(RANK_VARIABLES) | exports)
 
 
 def environment(folder: RunFolder) -> dict[str, str]:
@@ -116,12 +116,14 @@ class TaskProcess:
             who[ONE_RANK] = " ".join(launcher_ranks())
         task.finished = task.doomed = False
         variables = changed({**environment(folder), **(env or {}), **who}, task.variables)
+        if task.rank is None:
+            variables = dict.fromkeys(_MPI_FOLDERS, self._own_folder()) | variables
         with open(open_log(self.log), "ab") as output:
             for name, text in task.files.items():
                 (path := self.log.with_suffix(f".{name.lower()}")).write_text(text)
                 variables[name] = str(path)
             for name, text in task.scripts.items():
-                (path := self.log.with_suffix(".bin")).mkdir(exist_ok=True)
+                (path := self.log.with_suffix(".bin")).mkdir(0o700, exist_ok=True)
                 (path / name).write_text(f"#!/bin/sh\n{text}\n")
                 (path / name).chmod(0o700)
                 variables["PATH"] = f"{path}{os.pathsep}{variables['PATH']}"
@@ -136,6 +138,15 @@ class TaskProcess:
                 process_group=0,
             )
         self._gone = False
+
+    def _own_folder(self) -> str:
+        """Two of Open MPI's launchers that start together race for one temporary folder.
+
+        Open MPI empties it, so its name is one that no other user can foresee.
+        """
+        path = tempfile.mkdtemp(prefix="gridlink-")
+        weakref.finalize(self, shutil.rmtree, path, ignore_errors=True)
+        return path
 
     def status(self) -> int | None:
         return self._process.poll()
