@@ -27,14 +27,14 @@ inputs.sea = "ocean.surface"
 
 def test_a_person_opens_the_page_and_reads_the_models_values_off_the_map(start_run, page):
     run = start_run(WITH_VIEWER)
-    viewer, (address, _) = start_viewer(run, "--component", "viewer", "--grid", "12x6")
+    viewer, (address, key) = start_viewer(run, "--component", "viewer", "--grid", "12x6")
     requests = []
     page.on("request", lambda request: requests.append(request.url))
     page.goto(address)
     page.fill("#token", "a guess")
     page.press("#token", "Enter")
-    expect(page.locator("#refusal")).to_contain_text("not this run's token")
-    page.fill("#token", run.folder.token())
+    expect(page.locator("#refusal")).to_contain_text("not this viewer's address")
+    page.fill("#token", f"{address}/#key={key}")
     page.press("#token", "Enter")
     expect(page.locator("#notice")).to_contain_text("Waiting for the first snapshot")
     expect(page.locator("#headline")).to_contain_text("ocean")

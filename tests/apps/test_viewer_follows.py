@@ -42,7 +42,7 @@ def put_latitudes(link, step):
     link.put("surface", step * PERIOD, ocean.fields(0) | {"sst": latitudes + step})
 
 
-def test_an_open_tab_follows_a_viewer_that_returns_on_another_grid(start_run, page):
+def test_an_open_tab_takes_the_address_of_a_viewer_that_returns_on_another_grid(start_run, page):
     run, port = start_run(PATIENT), free_port()
     with run.join("ocean", grid=ocean.grid()) as link:
         viewer, place = start_guest(run, "--port", port, "--grid", "12x6")
@@ -51,7 +51,9 @@ def test_an_open_tab_follows_a_viewer_that_returns_on_another_grid(start_run, pa
         expect(figures(page).first).to_have_text("-75")
         viewer.kill()
         wait_until(lambda: any(rank.state == "lost" for rank in run.status().ranks))
-        start_guest(run, "--port", port, "--grid", "12x6", "--region", "0,360,0,90")
+        _, place = start_guest(run, "--port", port, "--grid", "12x6", "--region", "0,360,0,90")
+        expect(page.locator("#refusal")).to_contain_text("Another viewer")
+        visit(page, place)
         for step in range(1, 9):  # More than the killed viewer would let by.
             put_latitudes(link, step)
         expect(figures(page).first).to_have_text("23")

@@ -1,12 +1,14 @@
 """The viewer's HTTP server: on loopback, with a thread for each request.
 
-The page's own files hold nothing of the run and are served to anyone. Everything else needs the
-run's token, or a key derived from it that opens this page and nothing more.
+The page's own files hold nothing of the run and are served to anyone. Everything else needs this
+process's random key. A tab that outlives the viewer shows it to whoever takes the port, by when it
+opens nothing. The seal on each answer tells the tab that such a listener is not its viewer.
 """
 
 import hmac
 import logging
 import mimetypes
+import secrets
 import sys
 import threading
 from collections.abc import Iterator
@@ -15,7 +17,7 @@ from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
 from typing import Any
-from urllib.parse import parse_qsl, urlsplit
+from urllib.parse import parse_qsl
 
 from gridlink.apps.viewer.site import Outdated, Site
 from gridlink.errors import ConfigError
@@ -28,10 +30,10 @@ _POLICY = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; for
 class _Server(ThreadingHTTPServer):
     request_queue_size = 64
 
-    def __init__(self, port: int, site: Site, secrets: tuple[str, str]) -> None:
+    def __init__(self, port: int, site: Site) -> None:
         super().__init__((HOST, port), _Handler)
         self.site = site
-        self.passes = [f"Bearer {secret}".encode() for secret in secrets]
+        self.key, self.seal = secrets.token_hex(16), secrets.token_hex(16)
         page = files("gridlink.apps.viewer") / "page"
         self.page = {f"/{file.name}": file.read_bytes() for file in page.iterdir()}
 
@@ -45,22 +47,25 @@ class _Handler(BaseHTTPRequestHandler):
     timeout = 30
 
     def do_GET(self) -> None:
-        url = urlsplit(self.path)
-        path = "/index.html" if url.path == "/" else url.path
-        shown = self.headers.get("Authorization", "").encode("latin-1")
+        path, _, query = self.path.partition("?")
+        path = "/index.html" if path == "/" else path
         if path in self.server.page:
             self._reply(HTTPStatus.OK, self.server.page[path], mimetypes.guess_type(path)[0])
-        elif not any(hmac.compare_digest(shown, each) for each in self.server.passes):
+        elif not self._has_key():
             self._reply(HTTPStatus.UNAUTHORIZED)
         else:
             try:
-                answer = self.server.site.answer(path, dict(parse_qsl(url.query)))
+                answer = self.server.site.answer(path, dict(parse_qsl(query)))
             except Outdated:
                 self._reply(HTTPStatus.CONFLICT)
             except (LookupError, ValueError, OverflowError):
                 self._reply(HTTPStatus.NOT_FOUND)
             else:
                 self._reply(HTTPStatus.OK, answer)
+
+    def _has_key(self) -> bool:
+        shown = self.headers.get("Authorization", "").encode("latin-1")
+        return hmac.compare_digest(shown, f"Bearer {self.server.key}".encode())
 
     def _reply(self, status: HTTPStatus, body: bytes = b"", kind: str | None = None) -> None:
         self.send_response(status)
@@ -69,6 +74,8 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_header("Content-Security-Policy", _POLICY)
         self.send_header("X-Content-Type-Options", "nosniff")
         self.send_header("Cache-Control", "no-store")
+        if self._has_key():
+            self.send_header("Gridlink-Seal", self.server.seal)
         self.end_headers()
         self.wfile.write(body)
 
@@ -77,16 +84,15 @@ class _Handler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def serving(site: Site, token: str, port: int) -> Iterator[str]:
+def serving(site: Site, port: int) -> Iterator[str]:
     """Serve in the background. Gives the page's address, with the key in it."""
-    key = hmac.digest(token.encode(), b"gridlink view key", "sha256").hex()[:32]
     try:
-        server = _Server(port, site, (token, key))
+        server = _Server(port, site)
     except OSError as error:
         raise ConfigError(f"The viewer cannot listen on port {port}: {error.strerror}.") from None
     with server:
         threading.Thread(target=server.serve_forever, name="page", daemon=True).start()
         try:
-            yield f"http://{HOST}:{server.server_port}/#key={key}"
+            yield f"http://{HOST}:{server.server_port}/#key={server.key}"
         finally:
             server.shutdown()

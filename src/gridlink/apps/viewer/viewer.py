@@ -45,7 +45,7 @@ def view(
     handle, watcher = consumer.handle, Watcher(consumer.handle)
     site = Site(consumer.run.name, watcher, history)
     site.present(consumer, _grids(consumer, lambda _: iter([globe()]), rejoining=False))
-    with watcher.watching(), serving(site, handle.token(), port) as address, _closing(site):
+    with watcher.watching(), serving(site, port) as address, _closing(site):
         write_whole(file := handle.path / f"{consumer.name}.url", f"{address}\n".encode())
         if stay and consumer.inputs is None:
             handle.declare_staying(consumer.name)

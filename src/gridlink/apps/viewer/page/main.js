@@ -52,9 +52,9 @@ async function followStatus() {
       if (tried !== key()) continue;
       if (error instanceof Refused) {
         const replaced = last?.key === tried;
-        showGate(replaced ? "Another run's viewer now answers on this port." : tried ? "That is not this run's token." : "");
+        showGate(replaced ? "Another viewer or program now answers on this port." : tried ? "That is not this viewer's address." : "");
       } else if (opened && $("gate").hidden) showLoss();
-      else showGate("The viewer does not answer, so the token cannot be checked. Is it still running?");
+      else showGate("The viewer does not answer, so the address cannot be checked. Is it still running?");
     }
   }
 }
