@@ -18,6 +18,7 @@ from gridlink.wire.messages import PROTOCOL, AnyMessage, Hello, Message
 from gridlink.wire.reuse import is_unused
 
 _MAX_HELLO, _MAX_MESSAGE, _MAX_BODY = 1 << 10, 64 << 20, 16 << 30
+GREETING_SECONDS = 30
 _FIRST_READ = 32 << 10
 _SPARES = 3
 _HEADER = struct.Struct("<IQ16s")

@@ -17,7 +17,7 @@ from gridlink.broker.net.line_threads import LineThreads
 from gridlink.broker.net.poller import Poller
 from gridlink.wire import sockets
 from gridlink.wire.body import Body, Buffer
-from gridlink.wire.channel import Channel, Received, Refused
+from gridlink.wire.channel import GREETING_SECONDS, Channel, Received, Refused
 from gridlink.wire.courier.core import Courier, Lane
 from gridlink.wire.inbox import Inbox
 from gridlink.wire.lines import Line, Taken, Writer
@@ -27,7 +27,6 @@ from gridlink.wire.shared_memory import SharedMemory
 
 log = logging.getLogger(__name__)
 
-_GREETING_SECONDS = 30
 _TURN = 0.02
 """Seconds after which a connection's messages make way for others, such as heartbeats."""
 _PATIENCE_MS = 1
@@ -72,7 +71,7 @@ class Connection:
         channel.landing = partial(_landing, owner.inbox)
         self._poller.add(self._descriptor, self)
         if expect:
-            self._poller.later(_GREETING_SECONDS, self._require_greeting)
+            self._poller.later(GREETING_SECONDS, self._require_greeting)
 
     def send(self, message: Message, body: Body | None = None) -> None:
         if not self.closed:
