@@ -38,6 +38,7 @@ def _begin(path, text):
     path.mkdir()
     run = Run(path, text)
     run.dir.mkdir()
+    run.folder.token_file.touch(0o600)
     run.folder.token_file.write_text("the token of a stored run")
     return run.up()
 

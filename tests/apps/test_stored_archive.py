@@ -50,6 +50,7 @@ def store(archive):
     with tempfile.TemporaryDirectory() as scratch:
         run = Run(scratch, TEXT)
         run.dir.mkdir()
+        run.folder.token_file.touch(0o600)
         run.folder.token_file.write_text("stored")
         run.up()
         ranks = [start_archiver(run, "--monthly", rank=rank) for rank in range(2)]

@@ -21,6 +21,7 @@ def store(archive):
     with tempfile.TemporaryDirectory() as scratch:
         run = Run(scratch, GAINED)
         run.dir.mkdir()
+        run.folder.token_file.touch(0o600)
         run.folder.token_file.write_text("the token of a stored run")
         run.up()
         ranks = [start_archiver(run, "--monthly", rank=rank) for rank in range(2)]

@@ -56,6 +56,7 @@ def store(archive, reads=None, taken=False):
         cli("weights", folder / "ocean.nc", folder / "air.nc", "-o", folder / "map.nc")
         run = Run(scratch, TEXT)
         run.dir.mkdir()
+        run.folder.token_file.touch(0o600)
         run.folder.token_file.write_text("stored")
         run.up()
         for rank, cells in enumerate(HALVES):

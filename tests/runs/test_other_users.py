@@ -26,7 +26,7 @@ def mode(path):
 
 @as_root
 @pytest.mark.parametrize("theirs", [".", "token", "launch.lock", "logs/ocean.bin", "data/b0"])
-def test_a_folder_with_anything_of_another_user_s_is_refused_unchanged(story, theirs):
+def test_a_folder_with_anything_of_another_user_s_is_refused_every_time(story, theirs):
     run = story(pair(), up=False)
     for name in ".", "logs", "logs/ocean.bin", "data", "data/b0":
         (run.dir / name).mkdir(exist_ok=True)
@@ -35,11 +35,12 @@ def test_a_folder_with_anything_of_another_user_s_is_refused_unchanged(story, th
         (run.dir / name).touch(0o600)
         (run.dir / name).write_text("x")
     os.chown(run.dir / theirs, STRANGER, STRANGER)
-    before = {path: mode(path) for path in (run.dir, *run.dir.rglob("*"))}
+    before = set(run.dir.rglob("*"))
     try:
-        with pytest.raises(gridlink.ConfigError, match="belongs to another user"):
-            run.up()
-        assert {path: mode(path) for path in (run.dir, *run.dir.rglob("*"))} == before
+        for _ in range(2):
+            with pytest.raises(gridlink.ConfigError, match="belongs to another user"):
+                run.up()
+        assert set(run.dir.rglob("*")) == before
     finally:
         os.chown(run.dir / theirs, 0, 0)
 

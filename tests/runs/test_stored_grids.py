@@ -52,6 +52,7 @@ def store(archive):
     with tempfile.TemporaryDirectory() as scratch:
         run = Run(scratch, TEXT)
         run.dir.mkdir()
+        run.folder.token_file.touch(0o600)
         run.folder.token_file.write_text("stored")
         force(run.up(), "2d")
         os.environ["GRIDLINK_RECORD"] = str(run.dir / "recording")

@@ -44,6 +44,7 @@ def store(archive):
     with tempfile.TemporaryDirectory() as scratch:
         run = Run(scratch, TEXT)
         run.dir.mkdir()
+        run.folder.token_file.touch(0o600)
         run.folder.token_file.write_text("stored")
         with run.up().join("land", grid=OVERRUN) as link:
             for t in (0, 1):

@@ -45,6 +45,7 @@ def store(archive):
             file.CDO = "2.1"
         run = Run(scratch, TEXT)
         run.dir.mkdir()
+        run.folder.token_file.touch(0o600)
         run.folder.token_file.write_text("stored")
         total(run.up(), 0)
         run.down()

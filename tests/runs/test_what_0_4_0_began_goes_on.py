@@ -93,6 +93,7 @@ def store(archive):
         write_files(Path(scratch))
         run = Run(scratch, TEXT)
         run.dir.mkdir()
+        run.folder.token_file.touch(0o600)
         run.folder.token_file.write_text("stored")
         run.up()
         for rank, cells in enumerate(HALVES):
