@@ -17,5 +17,3 @@ def pack(folder, archive, patterns=RUN_FOLDER):
 def unpack(archive, folder):
     with tarfile.open(HERE / archive) as tar:
         tar.extractall(folder)
-    if (token := Path(folder, "token")).exists():  # A test wrote this one, under its own umask.
-        token.chmod(0o600)

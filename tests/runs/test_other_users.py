@@ -6,7 +6,9 @@ import socket
 import stat
 import subprocess
 import sys
+import tempfile
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -60,10 +62,16 @@ def test_no_job_begins_with_a_token_that_others_can_read(story):
     run = story(pair())
     run.down()
     run.folder.token_file.chmod(0o644)
-    with pytest.raises(gridlink.ConfigError, match="chmod 600"):
-        run.up()
-    run.folder.token_file.chmod(0o600)
+    with tempfile.TemporaryDirectory(dir="/tmp") as public:
+        os.chmod(public, 0o755)
+        (copy := shutil.copytree(run.dir, Path(public, "run"))).chmod(0o755)
+        try:
+            assert "chmod 600" in cli("up", run.file, "--dir", copy).stderr
+        finally:
+            cli("down", "--dir", copy)
+    run.dir.chmod(0o700)
     exchange(run.up().link("ocean"), run.link("air"), 0)
+    assert mode(run.folder.token_file) == 0o600
 
 
 def test_a_folder_that_all_users_share_is_refused_and_keeps_its_mode(story, tmp_path):

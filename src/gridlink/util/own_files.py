@@ -28,6 +28,16 @@ def require_own(path: Path) -> None:
             )
 
 
+def require_secret(file: Path) -> None:
+    """A copy may have lost its mode. That did no harm if a folder above it is private."""
+    if file.exists() and file.stat().st_mode & 0o077:
+        if all(folder.stat().st_mode & 0o011 for folder in file.resolve().parents):
+            raise ConfigError(
+                f"Other users can read {file}, which opens the run. Run: chmod 600 {file}"
+            )
+        file.chmod(0o600)
+
+
 @outwaiting
 def secure_folder(path: Path, most: int, inner: Collection[str] | None = None) -> None:
     """Make it if need be, with no more rights than `most`. All that it has must be this user's.

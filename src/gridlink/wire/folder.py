@@ -15,7 +15,7 @@ from gridlink.util.checked_json import checked, with_digest
 from gridlink.util.durable import write_whole
 from gridlink.util.file_errors import GONE, PatientPath, StrictPath, confirmed, is_outage
 from gridlink.util.lives import doubt_lives
-from gridlink.util.own_files import ONLY_OWNER_WRITES, require_own, secure_folder
+from gridlink.util.own_files import ONLY_OWNER_WRITES, require_own, require_secret, secure_folder
 from gridlink.wire import stamp
 from gridlink.wire.identity import (
     UNNAMED,
@@ -227,13 +227,6 @@ class RunFolder:
         """Make the folder, or see that it is this user's, before anything in it is used."""
         secure_folder(self.path, ONLY_OWNER_WRITES, _TRUSTED_FOLDERS)
 
-    def refuse_open_token(self) -> None:
-        for file in self.token_file, self.tls_file:
-            if file.exists() and file.stat().st_mode & 0o077:
-                raise ConfigError(
-                    f"Other users can read {file}, which opens the run. Run: chmod 600 {file}"
-                )
-
     def create(self, manifest: RunManifest, token: str | None = None, apart: bool = False) -> None:
         """Write the manifest, any TLS key, and the token unless the folder has one.
 
@@ -242,7 +235,8 @@ class RunFolder:
         It stays in format 3 until `raise_format`, since its release may have to finish a read.
         """
         self.secure()
-        self.refuse_open_token()
+        for secret in self.token_file, self.tls_file:
+            require_secret(secret)
         identity, nonce, stamping = self.identify(apart)
         if not self.token_file.exists():
             write_whole(self.token_file, (token or os.urandom(32).hex()).encode())
