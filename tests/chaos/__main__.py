@@ -80,6 +80,8 @@ def main():
                 redirect_stdout(quiet.enter_context(open(path / "faults.log", "w")))
             )
         found = strike(cluster, options)
+    if not options.brief:
+        print("Checking the record. At full size, that takes minutes.", flush=True)
     history = checker.History.load(cluster.records)
     status = (verdict if options.brief else report)(history, found | checker.breaches(history))
     if not (status or options.dir):

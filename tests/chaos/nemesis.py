@@ -116,7 +116,17 @@ class Nemesis:
         cluster = self._cluster
         end = max(progress.step for progress in cluster.progress().values())
         (cluster.records / "end").write_text(str(end + 3 + int(1 / cluster.workload.step_seconds)))
-        cluster.wait("the ranks to finish", lambda: not cluster.ranks_running())
+
+        def steps():
+            return sum(progress.step for progress in cluster.progress().values())
+
+        furthest = -1
+        while cluster.ranks_running():  # At full size, those steps take minutes.
+            furthest = max(furthest, steps())
+            cluster.wait(
+                "the ranks to finish",
+                lambda before=furthest: not cluster.ranks_running() or steps() > before,
+            )
 
     def _round(self, chance, kinds=None):
         cluster, faults = self._cluster, Faults(self._cluster, random.Random(chance.random()))

@@ -7,6 +7,7 @@ from unittest.mock import Mock, patch
 
 from gridlink.broker import epoch
 from gridlink.broker.exchange import read_server
+from gridlink.broker.health import page_watch
 from gridlink.broker.node import Node
 from gridlink.broker.replication import backlog, state_transfer
 from gridlink.broker.state import blob
@@ -19,7 +20,7 @@ from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.errors import GridlinkError
 from gridlink.plan.sums import early_sums, offload, rank_rows
 from gridlink.plan.tiling import tiles
-from gridlink.wire import segment
+from gridlink.wire import segment, shared_memory
 from gridlink.wire.body import Body
 from gridlink.wire.folder import BrokerInfo, local_address
 from gridlink.wire.identity import Identity
@@ -46,6 +47,8 @@ def thresholds(scenario):
         stack.enter_context(patch.object(ahead, "pays", lambda _: scenario.builds_ahead))
         stack.enter_context(patch.multiple(digest_log, FEWEST_BLOCKS=4, MOST_BLOCKS=8))
         stack.enter_context(patch.object(blob, "LEAST_BUDGET", 500))
+        stack.enter_context(patch.multiple(page_watch, WORTH=0, trim_heap=lambda: None))
+        stack.enter_context(patch.object(shared_memory, "_SPARES", 0))
         if scenario.as_if_large:
             stack.enter_context(patch.object(state_transfer, "WINDOW", 200))
             stack.enter_context(patch.multiple(backlog, LARGE=0, WINDOW=200))

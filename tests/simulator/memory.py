@@ -24,6 +24,12 @@ class Memory(SharedMemory):
     def map(self):
         pass
 
+    def release(self, offset, size):
+        self._bytes[offset : offset + size] = bytes(size)
+
+    def resident(self):
+        return self.mapped
+
     def views(self, words, line, places):
         """One by one, since a rank can be stopped between any two of these words."""
         real = super().views

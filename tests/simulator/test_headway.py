@@ -1,8 +1,14 @@
 """`lost` counts only time without progress, and `stalled` caps the whole wait."""
 
+import sys
+import traceback
+
 import pytest
 
 from gridlink import NotSaved, PeerLost, PeerStalled
+from gridlink.broker.replication.replica import Replica
+from gridlink.broker.storage import shard_store
+from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.client import admin
 from gridlink.wire import messages as m
 from tests.simulator import faults
@@ -176,3 +182,30 @@ def test_a_get_waits_while_its_step_is_read_from_disk():
         gets.result()
 
     play(script, max_behind=20)
+
+
+def test_a_shard_begins_from_its_disk_without_reading_it_in_a_turn(monkeypatch):
+    """A file server that hung just then would stop the broker's heartbeats."""
+
+    def noting(function):
+        def noted(*arguments):
+            callers = {frame.f_code for frame, _ in traceback.walk_stack(sys._getframe())}
+            if Replica.place.__code__ in callers:
+                in_turns.append(function)
+            called.add(function)
+            return function(*arguments)
+
+        return noted
+
+    def script(world, ocean, air):
+        result(ocean.put(1)), result(ocean.begin(lambda link: link.checkpoint(2)))
+        result(ocean.put(2))
+        for process in (*world.brokers.values(), *world.ranks.values()):
+            process.kill()
+        joined(world, OCEAN)
+        assert len(called) == 2 and not in_turns
+
+    called, in_turns = set(), []
+    monkeypatch.setattr(shard_store, "replay", noting(shard_store.replay))
+    monkeypatch.setattr(DigestLog, "read", noting(DigestLog.read))
+    play(script, ocean={"checkpoint_every": 2})

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridlink import Deadlock, PeerLost, PeerStalled, Timeout
+from gridlink.client import admin
 from gridlink.config.spec import RunSpec
 from tests.simulator import faults
 from tests.simulator.clock import sleep
@@ -124,3 +125,34 @@ def test_a_failover_keeps_the_held_put_of_a_rank_that_has_detached():
     World(Scenario(run, homes, brokers=5, steps=14), 0, model=Puppet).play(
         lambda world: script(world, joined(world, OCEAN), joined(world, AIR))
     )
+
+
+@pytest.mark.parametrize(("lives_on", "blamed"), [(0.5, "archive"), (3, "ocean")])
+def test_a_death_is_put_down_to_a_failed_call_only_if_it_follows_at_once(lives_on, blamed):
+    def script(world, feed, ocean, air):
+        feed.kill()
+        with pytest.raises(PeerLost):
+            result(ocean.get(0))
+        get = air.get(0)
+        sleep(lives_on)
+        ocean.kill()
+        sleep(LOST / 2)
+        assert get.done() == (blamed == "archive")
+        expect(get.done)
+        assert get.exception().component == blamed
+
+    play(script, archive=component(1), ocean=component(1, "archive"), air=component(1, "ocean"))
+
+
+def test_a_wait_behind_full_disks_names_one():
+    def script(world, ocean, air):
+        result(ocean.put(0)), result(air.get(0))
+        for disk in world.disks.values():
+            disk.full = True
+        ocean.begin(lambda link: link.checkpoint(1))
+        air.get(1)
+        for _ in range(3):
+            sleep(1.5)
+            assert "No space left" in admin.status(world.folder).causes[0].text
+
+    play(script, ocean=component(1, checkpoint_every=1), air=component(1, "ocean"))

@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from math import inf
 from typing import Literal
 
 from gridlink.broker.state.rank_state import RankState
@@ -15,6 +16,9 @@ from gridlink.wire.report import Failure
 from gridlink.wire.segment import Segment
 from gridlink.wire.sockets import SILENCE
 from gridlink.wire.status import Timing
+
+_TO_LEAVE = 2.0
+"""Seconds in which a rank that does not catch a call's error has gone, as by MPI_Abort."""
 
 
 def vanished(component: str, rank: int, time: int) -> Failure:
@@ -94,6 +98,8 @@ class RankSession:
     cancelled: int = 0
     """The latest ticket given up. The news may overtake several gets that come by the log."""
     exit_cause: Failure | None = None
+    leaves_by: float = inf
+    """If its process lives longer, that was not why it left."""
     timing: Timing | None = None
     speed: float | None = None
     reason: str = ""
@@ -199,6 +205,10 @@ class RankSession:
             self.waiting.told = text, aloud
             self.peer.send(m.Notice(self.waiting.ticket, text, aloud))
 
+    def hear_abort(self, abort: m.Abort) -> None:
+        self.exit_cause = abort.cause
+        self.leaves_by = self.env.now() + _TO_LEAVE if abort.may_stay else inf
+
     def take_timing(self) -> None:
         if self.segment and (timed := self.segment.timed()):
             self.timing, self.speed = timed.timing, timed.speed
@@ -246,6 +256,8 @@ class Sessions:
     def closed(self, peer: Peer) -> None:
         if session := self.by_peer.pop(peer, None):
             session.ended = self._env.now() - peer.silent_for
+            if session.ended > session.leaves_by:
+                session.exit_cause = None
             session.retire()
 
     def forget(self, has_left: Callable[[str], bool]) -> None:

@@ -45,6 +45,9 @@ class Inbox:
         lent[key] = offset, weakref.ref(array, lambda _: give_back(lent.pop(key)[0]))
         return array
 
+    def trim(self) -> None:
+        self._allocator.trim()
+
     def offset_of(self, array: Buffer) -> int | None:
         """Of an array that was lent, or a slice of one."""
         if lent := self._lent.get(id(array)):

@@ -19,6 +19,10 @@ from gridlink.wire.body import SharedFile
 # Linux's own numbers, since conda's Python is built without these names and os.memfd_create.
 _MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
 _F_ADD_SEALS, _F_GET_SEALS, _F_SEAL_SHRINK = 1033, 1034, 2
+_FALLOC_FL_KEEP_SIZE, _FALLOC_FL_PUNCH_HOLE = 1, 2
+_libc = ctypes.CDLL(None, use_errno=True)
+_SPARES = 2
+"""Free places of each size that keep their pages, for the next steps."""
 _LEAST_GROWTH = 1 << 20
 _CACHE_LINE = 64
 
@@ -35,8 +39,7 @@ class SharedMemory(Windows):
 
     @classmethod
     def create(cls) -> "SharedMemory":
-        libc = ctypes.CDLL(None, use_errno=True)
-        descriptor = libc.memfd_create(b"gridlink", _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
+        descriptor = _libc.memfd_create(b"gridlink", _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
         if descriptor < 0:
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         fcntl.fcntl(descriptor, _F_ADD_SEALS, _F_SEAL_SHRINK)
@@ -47,6 +50,14 @@ class SharedMemory(Windows):
             raise OSError(errno.EFBIG, os.strerror(errno.EFBIG))
         os.ftruncate(self.file.descriptor, size)
         self.map()
+
+    def release(self, offset: int, size: int) -> None:
+        """Give these bytes' pages back to the kernel. They then read as zeros."""
+        span = ctypes.c_int64(offset), ctypes.c_int64(size)
+        _libc.fallocate(self.file.descriptor, _FALLOC_FL_KEEP_SIZE | _FALLOC_FL_PUNCH_HOLE, *span)
+
+    def resident(self) -> int:
+        return 512 * os.fstat(self.file.descriptor).st_blocks
 
     def words(self, offset: int, count: int) -> Words:
         return Words(self.view(offset, 8 * count))
@@ -78,6 +89,17 @@ class Allocator:
 
     def give_back(self, offset: int) -> None:
         self._homes[offset].append(offset)
+
+    def trim(self) -> None:
+        """Release the pages of free places. Each is taken meanwhile, so that nobody writes it."""
+        for size, free in list(self._free.items()):
+            for _ in range(len(free) - _SPARES):
+                try:
+                    offset = free.pop(-_SPARES - 1)
+                except IndexError:
+                    break
+                self._memory.release(offset, size)
+                free.insert(0, offset)
 
     def _cut(self, size: int) -> int:
         with self._growing:

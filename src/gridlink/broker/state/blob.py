@@ -23,15 +23,22 @@ class MemoryBudget:
 
     def __init__(self, budget: int) -> None:
         self.budget = self._most = budget
-        self.used = self._peak = 0
+        self.used = self._peak = self._recent_peak = 0
         self.free: Callable[[], float] = lambda: inf
         self._look_at = inf
 
     def take(self, size: int) -> None:
         """Puts can fill a machine between two ticks, so growth itself brings the next look."""
         self.used += size
+        if self.used > self._recent_peak:
+            self._recent_peak = self.used
         if self.used > self._look_at:
             self.follow()
+
+    def take_peak(self) -> int:
+        """The most that was used since the last call."""
+        peak, self._recent_peak = self._recent_peak, self.used
+        return peak
 
     def follow(self) -> None:
         """Blobs may take as much as they leave free. The models and a spill need the rest."""

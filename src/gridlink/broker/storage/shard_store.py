@@ -176,17 +176,20 @@ class ShardStore:
 
     def load(self) -> ShardState | None:
         """The state on disk. Its blobs are read when they are needed."""
-        if not self._log:
-            return None
+        return self.loader()()
+
+    def loader(self) -> Callable[[], ShardState | None]:
+        """A job for any thread, which gives what `load` would now."""
+        records, places = self._log.copy(), self._places.copy()
         blobs: dict[bytes, Blob] = {}
 
         def find(digest: bytes, size: int) -> Blob:
             if digest not in blobs:
                 blobs[digest] = Blob(self._memory, digest, size)
-                blobs[digest].place = self._places.get(digest)
+                blobs[digest].place = places.get(digest)
             return blobs[digest]
 
-        return replay(self._log, find)
+        return lambda: replay(records, find) if records else None
 
     def save(self, state: ShardState, then: Callable[[], None] | None = None) -> None:
         """As `append`, but in a snapshot, which does not depend on the old log being sound."""

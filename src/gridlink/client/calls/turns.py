@@ -2,7 +2,9 @@
 
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from math import inf
+from threading import Lock
 from typing import Any, Self
 
 from gridlink.client.calls.handover import Handover
@@ -32,8 +34,39 @@ class Turns:
         self.lock = threading.RLock()
         self.depth = 0
         """The calls of the thread that has the lock."""
+        self.queue: list[tuple[int, Lock]] = []
+        """The threads that wait for a turn, each with a lock that is released to wake it."""
         self.handovers: dict[Handover, int] = {}
         """The gets that are committed but have not returned, each with its thread."""
+
+    def take(self, deadline: float = inf) -> bool:
+        """Take the lock, after the threads that wait for it already. False if the time runs out."""
+        if self.lock.acquire(False):
+            if not self.queue or self.depth:
+                return True
+            self.lock.release()
+        me = threading.get_ident()
+        (bell := Lock()).acquire()
+        self.queue.append((me, bell))
+        try:
+            while True:
+                is_first = self.queue[0][0] == me
+                wanted = self.lock if is_first else bell
+                if signals.wait(wanted.acquire, True, LEAST_TIMEOUT) and is_first:
+                    return True
+                if self.now() >= deadline:
+                    return False
+        finally:
+            self.queue.remove((me, bell))
+            with suppress(IndexError, RuntimeError):  # Nobody waits, or it has been woken already.
+                self.queue[0][1].release()
+
+    def __enter__(self) -> None:
+        """For what is too brief to be a call."""
+        self.take()
+
+    def __exit__(self, *_: object) -> None:
+        self.lock.release()
 
     def is_nested(self) -> bool:
         """Whether this thread, which has the lock, is in a call already."""
@@ -65,7 +98,7 @@ class Turn:
 
     def __enter__(self) -> Self:
         turns = self._turns
-        if not turns.lock.acquire(False):
+        if turns.queue or not turns.lock.acquire(False):
             self._queue()
         try:
             if turns.depth or turns.handovers:
@@ -92,9 +125,8 @@ class Turn:
     def _queue(self) -> None:
         turns, asked = self._turns, self._turns.now()
         deadline = inf if self.timeout is None else asked + max(self.timeout, LEAST_TIMEOUT)
-        while not signals.wait(turns.lock.acquire, True, LEAST_TIMEOUT):
-            if turns.now() >= deadline:
-                busy = Timeout("the timeout ran out: another thread is in a call on this link.")
-                raise named(busy, turns.who, *self._call)
+        if not turns.take(deadline):
+            busy = Timeout("the timeout ran out: another thread is in a call on this link.")
+            raise named(busy, turns.who, *self._call)
         if self.timeout is not None:
             self.timeout -= turns.now() - asked

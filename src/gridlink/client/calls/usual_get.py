@@ -58,7 +58,7 @@ class UsualGet:
     ) -> Frame | None:
         """Of the read at `time`, which the model calls `t`. None if it is still unread."""
         turns = self._turns  # As a `Turn` does, but without making one or queueing.
-        if not turns.lock.acquire(False):
+        if turns.queue or not turns.lock.acquire(False):
             return None
         turns.depth += 1
         try:

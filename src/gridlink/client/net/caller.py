@@ -52,12 +52,19 @@ class Caller:
             if (left := deadline - time.monotonic()) <= 0:
                 return
             yield attempt
-            if self.wait(min(left, patience)):
+            if self.wait(min(left, patience)) or self._await_the_rest(patience):
                 return
             if self.open:
                 patience = min(1.5 * patience, most)
             else:
                 time.sleep(pause)
+
+    def _await_the_rest(self, patience: float) -> bool:
+        """Of a long answer, for as long as it keeps coming."""
+        while self.open and any(each.quiet() < patience for each in self._connections):
+            if self.wait(patience):
+                return True
+        return False
 
     def _receive(self, _: Connection, message: m.Message | None, body: Body | None) -> None:
         if isinstance(message, m.Reply) and self.reply is None:

@@ -79,7 +79,7 @@ class ProgressThread:
             else:
                 self._waker.wait(_ROUND / 10 if self.is_watching else _ROUND)
             self._waker.watch(None)
-            if not self._lock.acquire(blocking=False):
+            if not self._lock.acquire(blocking=self._stopped):
                 continue
             try:
                 if self._stopped:

@@ -166,6 +166,7 @@ class WaitCollector:
             dict(each for answer in answers.values() for each in answer.stalled.items()),
             self.headway.by_shard(),
             dict(each for answer in answers.values() for each in answer.workers_quiet.items()),
+            {broker.holder.name: answer.health.disk_error for broker, answer in answers.items()},
         )
         graph = WaitForGraph(self._view, self._registry, findings, self._memory)
         roots, self._memory = graph.roots(), graph.memory

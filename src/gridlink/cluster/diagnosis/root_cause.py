@@ -59,6 +59,8 @@ class Findings:
     """For how long each has waited for its disks."""
     headway: dict[str, Headway] = field(default_factory=dict)
     workers_quiet: dict[str, float] = field(default_factory=dict)
+    disk_errors: dict[str, str] = field(default_factory=dict)
+    """By broker."""
 
     def quiet(self, shard: str) -> float:
         """Seconds since its holders' long work last advanced."""
@@ -102,6 +104,8 @@ class RootCauseClassifier:
         if not puts:
             time = report.outputs.get(coupling.input.output, time)
             state = f'is alive ({where}) but has not put "{coupling.input.output}" at t={time}'
+            if failing := self._failing_disk(shard):
+                state += f", while {failing}"
             left = spec.stalled - report.idle
             root = _failing("computing", key, time, state, "PeerStalled", left)
             root.idle = report.idle
@@ -177,6 +181,8 @@ class RootCauseClassifier:
             return Root("absent", *key, time, "is joining, and is being given its two brokers")
         names = self._names(shard) or "there are fewer than two"
         state = f"cannot be reached through its brokers ({names})"
+        if failing := self._failing_disk(shard):
+            state = f"cannot go on, since {failing}"
         return _failing("brokers", key, time, state, "PeerLost", left)
 
     def left(self, waited: float, quiet: float, allowed: float) -> float:
@@ -195,6 +201,13 @@ class RootCauseClassifier:
         """Nothing is known to be wrong with the shard, but its answer has not come."""
         state = f"has brokers ({self._names(shard)}) that are slow to answer"
         return Root("computing", *key, time, state)
+
+    def _failing_disk(self, shard: str) -> str:
+        """One of its holders', or any broker's if it has none."""
+        errors = self._findings.disk_errors
+        names = [holder.name for holder in self._view.placements[shard].holders] or sorted(errors)
+        failing = (name for name in names if errors.get(name))
+        return next((f"the disk of broker {name} fails ({errors[name]})" for name in failing), "")
 
     def _names(self, shard: str) -> str:
         return " and ".join(holder.name for holder in self._view.placements[shard].holders)

@@ -1,0 +1,25 @@
+"""Threads that share a link are served in the order of their coming."""
+
+from threading import get_ident
+
+from gridlink.client.calls.turns import Turn
+from gridlink.util import signals
+from tests.harness import wait_until
+from tests.runs.stories import Pending, pair, put
+
+
+def test_a_thread_that_calls_again_at_once_goes_behind_those_that_wait(story, monkeypatch):
+    ocean, queued, wait = story(pair()).link("ocean"), set(), signals.wait
+
+    def noting(function, *arguments):
+        queued.add(get_ident())
+        return wait(function, *arguments)
+
+    monkeypatch.setattr(signals, "wait", noting)
+    with signals.held, Turn(ocean._turns, "get"):
+        puts = []
+        for time in (0, 10, 20):
+            puts.append(Pending(put, ocean, time))
+            wait_until(lambda: len(queued) == len(puts))
+    assert ocean.next_time("out") == 30
+    assert [each.result() for each in puts] == [None] * 3
