@@ -1,7 +1,12 @@
 """Threads that share a link are served in the order of their coming."""
 
+from datetime import timedelta
 from threading import get_ident
 
+import numpy as np
+import pytest
+
+from gridlink import Timeout, UsageError
 from gridlink.client.calls.turns import Turn
 from gridlink.util import signals
 from tests.harness import wait_until
@@ -23,3 +28,13 @@ def test_a_thread_that_calls_again_at_once_goes_behind_those_that_wait(story, mo
             wait_until(lambda: len(queued) == len(puts))
     assert ocean.next_time("out") == 30
     assert [each.result() for each in puts] == [None] * 3
+
+
+def test_a_timeout_is_any_number_of_seconds(story):
+    air = story(pair()).link("air")
+    for timeout in (np.float32(0.1), timedelta(milliseconds=100)):
+        with pytest.raises(Timeout):
+            air.get("ocean", 0, timeout)
+    for timeout in (np.nan, "1s", np.timedelta64(100, "ms")):
+        with pytest.raises(UsageError, match="timeout is a number of seconds"):
+            air.get("ocean", 0, timeout)

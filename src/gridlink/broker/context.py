@@ -12,6 +12,7 @@ from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.env import Env, Peer, Timer
 from gridlink.wire.messages import EpochFailed, Message, ProbeRarely
 from gridlink.wire.records import Holder
+from gridlink.wire.segment import Segment
 from gridlink.wire.sockets import SILENCE
 
 log = logging.getLogger(__name__)
@@ -33,6 +34,8 @@ class Context:
         self.me = me
         self.cores = cores
         self.memory = MemoryBudget(view.spec.memory)
+        self.segments: list[Segment] = []
+        """Those of attached ranks, and any others in which pieces may still lie."""
         env.lines.room = lambda: self.memory.budget - self.memory.used
         self.coordinator: Peer | None = None
         self.standing: dict[str, Message] = {}

@@ -3,6 +3,8 @@
 They are in memory alone, and are neither stored nor sent to a new holder. No put waits for them.
 """
 
+from collections.abc import Callable
+
 from gridlink.broker.state.blob import Blob
 from gridlink.wire.body import Buffer
 
@@ -32,6 +34,11 @@ class NewestPieces:
         if len(self._aside) > _MOST_ASIDE:
             del self._aside[next(iter(self._aside))]
         return piece
+
+    def move(self, moved: Callable[[Buffer | None], Buffer | None]) -> None:
+        """`moved` gives the same bytes, perhaps in other memory."""
+        self._before, self._last = ((t, (d, moved(b))) for t, (d, b) in (self._before, self._last))
+        self._aside = {time: (digest, moved(data)) for time, (digest, data) in self._aside.items()}
 
     def take(self, time: int) -> Piece:
         return dict([self._before, self._last]).get(time, self._aside.pop(time, _NONE))

@@ -3,9 +3,12 @@
 import threading
 from collections.abc import Callable
 from contextlib import suppress
-from math import inf
+from datetime import timedelta
+from math import inf, isnan
 from threading import Lock
 from typing import Any, Self
+
+import numpy as np
 
 from gridlink.client.calls.handover import Handover
 from gridlink.client.getting.input import LEAST_TIMEOUT
@@ -25,6 +28,15 @@ def named(error: GridlinkError, who: str, call: str, name: str | None, t: Any) -
         arguments = [f'"{name}"'] * (name is not None) + [f"t={t}"] * (t is not None)
         error.args, error._named = (f"{who}: {call}({', '.join(arguments)}): {error}",), True
     return error
+
+
+def seconds_of(timeout: Any) -> float:
+    """Of a get's `timeout`."""
+    if isinstance(timeout, timedelta):
+        return timeout.total_seconds()
+    if not hasattr(timeout, "__float__") or isinstance(timeout, np.timedelta64) or isnan(timeout):
+        raise UsageError(f"timeout is a number of seconds or None, not {timeout!r}.")
+    return float(timeout)
 
 
 class Turns:

@@ -9,7 +9,7 @@ from contextlib import suppress
 from gridlink.client.frame import Frame
 from gridlink.client.getting.assembler import FrameAssembler, Layout
 from gridlink.client.getting.source import Source
-from gridlink.errors import ConfigError
+from gridlink.errors import GridlinkError
 
 LEAST_BYTES = 2 << 20
 
@@ -20,7 +20,7 @@ def pays(assembler: FrameAssembler) -> bool:
 
 def build(assembler: FrameAssembler, layout: Layout, source: Source, time: int) -> Frame | None:
     """If its rows have come. Whatever goes wrong here, its get meets again, and reports."""
-    with suppress(ValueError, MemoryError, ConfigError):
+    with suppress(ValueError, MemoryError, GridlinkError):
         if rows := source.await_rows(time, 0):
             frame = assembler.frame(time, layout, rows)
             return frame if source.is_intact() else None
