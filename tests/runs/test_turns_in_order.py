@@ -1,13 +1,15 @@
-"""Threads that share a link are served in the order of their coming."""
+"""A link's threads, and the timeouts with which they wait."""
 
 from datetime import timedelta
 from threading import get_ident
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
-from gridlink import Timeout, UsageError
+from gridlink import OutOfRange, Timeout, UsageError
 from gridlink.client.calls.turns import Turn
+from gridlink.client.getting import ahead
 from gridlink.util import signals
 from tests.harness import wait_until
 from tests.runs.stories import Pending, pair, put
@@ -38,3 +40,8 @@ def test_a_timeout_is_any_number_of_seconds(story):
     for timeout in (np.nan, "1s", np.timedelta64(100, "ms")):
         with pytest.raises(UsageError, match="timeout is a number of seconds"):
             air.get("ocean", 0, timeout)
+
+
+def test_a_frame_that_cannot_be_built_ahead_is_left_to_its_get():
+    assembler = Mock(**{"frame.side_effect": OutOfRange("its integral is too near zero")})
+    assert ahead.build(assembler, "bundles", Mock(), 0) is None

@@ -202,8 +202,10 @@ def test_a_shard_begins_from_its_disk_without_reading_it_in_a_turn(monkeypatch):
         result(ocean.put(2))
         for process in (*world.brokers.values(), *world.ranks.values()):
             process.kill()
-        joined(world, OCEAN)
-        assert len(called) == 2 and not in_turns
+        for name in world.names:
+            world.start_broker(name)
+        expect(lambda: len(called) == 2 and world.whole())
+        assert not in_turns
 
     called, in_turns = set(), []
     monkeypatch.setattr(shard_store, "replay", noting(shard_store.replay))

@@ -31,7 +31,8 @@ class PageWatch:
         sessions = (each for replica in replicas for each in replica.sessions.by_peer.values())
         attached = {session.segment: session.peer for session in sessions if session.segment}
         for segment in self._segments:
-            segment.free_slots()
+            if segment not in attached:
+                segment.free_slots()
         ended = [each for each in self._segments if each.pinned and each not in attached]
         self._segments[:] = *attached, *ended
         shared = inbox.memory.resident() + sum(each.memory.resident() for each in self._segments)
