@@ -29,7 +29,7 @@ from tests.simulator.world import World
 LOST = 10.0
 
 
-def play(script, stalled=900.0, ocean=None, **air):
+def play(script, stalled=900.0, ocean=None, traces=False, **air):
     def begin(world):
         ranks = [joined(world, key) for key in (OCEAN, AIR, ARCHIVE)]
         result(ranks[0].put(0)), result(ranks[1].get(0))
@@ -37,7 +37,9 @@ def play(script, stalled=900.0, ocean=None, **air):
         script(world, *ranks[:2])
 
     run = {"lost": LOST, "stalled": stalled}
-    World(one_way(ocean, {"delivery": "bundled"} | air, run=run), 0, model=Puppet).play(begin)
+    World(
+        one_way(ocean, {"delivery": "bundled"} | air, run=run, traces=traces), 0, model=Puppet
+    ).play(begin)
 
 
 def slow_down(world, kind, seconds):
@@ -210,4 +212,4 @@ def test_a_shard_begins_from_its_disk_without_reading_it_in_a_turn(monkeypatch):
     called, in_turns = set(), []
     monkeypatch.setattr(shard_store, "replay", noting(shard_store.replay))
     monkeypatch.setattr(DigestLog, "read", noting(DigestLog.read))
-    play(script, ocean={"checkpoint_every": 2})
+    play(script, ocean={"checkpoint_every": 2}, traces=True)

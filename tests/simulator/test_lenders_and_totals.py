@@ -1,5 +1,7 @@
 """What a new holder must have before it takes puts, and how it gets that from a lender."""
 
+from unittest.mock import patch
+
 import pytest
 
 from gridlink import Timeout
@@ -23,6 +25,7 @@ from tests.simulator.scripting import (
     play,
 )
 from tests.simulator.test_backlogs import copying, lagging, placement
+from tests.simulator.test_headway import slow_down
 from tests.simulator.test_large_runs import listen
 from tests.simulator.world import World
 
@@ -135,3 +138,17 @@ def test_a_new_holder_goes_round_a_partition_to_its_lender():
         world.network.mend(pairs)
 
     play(lagging(brokers=8, run={"lost": 60.0}), story)
+
+
+def test_the_copy_makes_no_way_for_puts_once_the_ranks_have_closed():
+    def script(world, ocean, archive):
+        result(ocean.put(*range(20), varying=True)), ocean.close()
+        sleep(2)
+        slow_down(world, m.BlobData, 1)
+        copied, began = listen(world, m.BlobData), world.clock.now
+        faults.destroy_broker(world, far_holder(world))
+        expect(world.whole, 100)
+        assert 20 < world.clock.now - began < 1.3 * len(copied)
+
+    with patch.object(backlog, "WINDOW", 1):
+        play_means(script)

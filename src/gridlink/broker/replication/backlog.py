@@ -162,7 +162,9 @@ class BacklogCopy:
         self._width = min(WINDOW, max(WINDOW / 64, self._width * (2 if took < _BURST else 0.5)))
 
         def rest() -> None:
-            self._rest_timer.set(max(0.0, self._asked_at + took + min(took, _LONGEST_REST) - now()))
+            may_put = any(not member.closed for _, _, member in self._epoch.state.everyone())
+            until = self._asked_at + took + min(took, _LONGEST_REST)
+            self._rest_timer.set(max(0.0, until - now()) if may_put else 0.0)
 
         if sum(blob.size for blob in self._received) < WINDOW:
             return rest()
