@@ -23,7 +23,7 @@ import xxhash
 
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.cells import Cells
-from gridlink.util.module_cache import Version, version
+from gridlink.util.file_versions import Version, file_version
 from gridlink.util.own_files import PRIVATE
 
 LARGE = 16 << 20
@@ -99,7 +99,7 @@ def for_run(folder: Path) -> Iterator[None]:
 def depend_on(path: Path) -> None:
     """Readers call this before they open a file, or look for one."""
     if (sources := _sources.get()) is not None:
-        seen = sources.setdefault(os.fsencode(path), version(str(path)))
+        seen = sources.setdefault(os.fsencode(path), file_version(path))
         age = time.time() - seen[1] / 1e9 if seen else SETTLED
         time.sleep(min(max(0, SETTLED - age), SETTLED))
 
@@ -189,7 +189,7 @@ def _open(place: Path) -> Mapped | None:
             arrays[name] = np.frombuffer(content, "<f8", math.prod(shape), offset).reshape(shape)
             offset += arrays[name].nbytes
         sources = {os.fsdecode(path): seen for path, seen in header.sources.items()}
-        if all(version(path) == seen for path, seen in sources.items()):
+        if all(file_version(path) == seen for path, seen in sources.items()):
             return Mapped(place, header, arrays)
     return None
 

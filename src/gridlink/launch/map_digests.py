@@ -3,7 +3,6 @@
 Stored schedules have the old weights, and any that is computed again would have the new ones.
 """
 
-import os
 from collections.abc import Collection
 from functools import cache
 
@@ -14,14 +13,13 @@ from gridlink.config.coupling import couplings
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.util.durable import write_whole
+from gridlink.util.file_versions import Version, file_version
 from gridlink.wire.folder import RunFolder
 
 _FILE = "maps.json"
 
 
 class _Map(msgspec.Struct):
-    size: int
-    modified: int
     digest: str
 
 
@@ -62,19 +60,19 @@ def _recorded(folder: RunFolder) -> dict[str, _Map]:
 
 
 def _present(run: RunSpec, old: dict[str, _Map]) -> dict[str, _Map]:
-    """A file of the same size and age is not read again."""
+    """One that is gone counts as unchanged, as in an experiment that has been moved."""
     found = {}
     for key, coupling in couplings(run.components).items():
-        if path := coupling.input.weights:
-            facts, known = os.stat(path), old.get(key)
-            age = facts.st_size, facts.st_mtime_ns
-            same = known and (known.size, known.modified) == age
-            found[key] = known if known and same else _Map(*age, _digest(path, age))
+        if (path := coupling.input.weights) and (version := file_version(path)):
+            found[key] = _Map(_digest(path, version))
+        elif path and key in old:
+            found[key] = old[key]
     return found
 
 
 @cache
-def _digest(path: str, _age: tuple[int, int]) -> str:
+def _digest(path: str, _version: Version) -> str:
+    """Each command reads the file once, since its size and date prove nothing."""
     digest = xxhash.xxh3_128()
     with open(path, "rb") as file:
         while block := file.read(1 << 20):
