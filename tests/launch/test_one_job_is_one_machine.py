@@ -1,12 +1,15 @@
 """A scheduler ends all of a job's brokers at once, so its puts must be on disk."""
 
+from concurrent.futures import FIRST_COMPLETED, wait
+from resource import RLIM_INFINITY, RLIMIT_FSIZE
+
 import pytest
 
 from gridlink.client import admin
 from tests.harness import PATIENCE
 from tests.launch.runs import coupled
 from tests.launch.test_slurm import submit  # noqa: F401
-from tests.runs.stories import GRID, check, pair, put
+from tests.runs.stories import GRID, Pending, check, exchange, pair, put, read
 
 
 @pytest.mark.parametrize("variable", ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "FLUX_JOB_ID"])
@@ -31,6 +34,21 @@ def test_a_run_that_recovers_together_is_not_synced(start_run, monkeypatch):
     run = start_run('storage.recover = "together"\n' + pair(every, every))
     put(run.join("ocean", grid=GRID), 0)
     assert [p.durable for p in admin.browse(run.folder, PATIENCE).placements.values()] == [False]
+
+
+def test_a_jobs_calls_outwait_a_file_system_that_takes_no_writes(start_run, monkeypatch):
+    monkeypatch.setenv("SLURM_JOB_ID", "17")
+    run = start_run('timeouts.lost = "4s"\n' + pair())
+    ocean, air = (run.join(name, grid=GRID) for name in ("ocean", "air"))
+    exchange(ocean, air, 0)
+    for broker in (brokers := run.broker_processes().values()):
+        broker.rlimit(RLIMIT_FSIZE, (0, RLIM_INFINITY))
+    calls = Pending(put, ocean, 10), Pending(read, air, 10)
+    assert not wait(calls, 3 * run.spec.lost, FIRST_COMPLETED).done
+    for broker in brokers:
+        broker.rlimit(RLIMIT_FSIZE, (RLIM_INFINITY, RLIM_INFINITY))
+    for call in calls:
+        call.result(PATIENCE)
 
 
 def test_a_killed_srun_loses_no_put(start_run, submit):  # noqa: F811

@@ -25,8 +25,9 @@ class HeadwayReporter:
         disk: Disk,
         replicas: Mapping[str, Replica],
         watchers: Mapping[Peer, str],
+        is_in_job: bool,
     ) -> None:
-        self._context, self._disk = context, disk
+        self._context, self._disk, self._is_in_job = context, disk, is_in_job
         self._replicas, self._watchers = replicas, watchers
         self._looked_at = context.env.now()
         self._inactive: set[str] = set()
@@ -56,7 +57,8 @@ class HeadwayReporter:
         found = [(peer.quiet(), "copying the steps") for peer in replica.awaited_senders()]
         store, role = replica.store, replica.role
         if not disk_is_sound:
-            return found
+            # A job's brokers share a file system, whose troubles pass, and which no move escapes.
+            return [*found, (0.0, "waiting for its file system")] if self._is_in_job else found
         if store.syncs.age > _LONG if role else replica.is_beginning and store.busy:
             found.append((self._disk.quiet(), "writing to its disk"))
         if not role and store.copy_reads.age:
