@@ -4,17 +4,19 @@ import math
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
+from itertools import pairwise
 
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType, field, structs
 from numpy.typing import ArrayLike
 
+from gridlink.config.coupling import Coupling
 from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Ints
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
-from gridlink.plan.codec import inflate
+from gridlink.plan.codec import encode, inflate
 from gridlink.regrid.blocks import BYTE, Buffer
 from gridlink.regrid.sparse_operator import Index
 
@@ -112,6 +114,14 @@ class Registration(Struct, frozen=True, eq=False):
         return own if retired is None else Cells.merge([own, retired])
 
 
+def has_same_cells(old: Mapping[str, LocalCells], new: Mapping[str, LocalCells]) -> bool:
+    """On the grids that both have. Another run file or release may add other things to them."""
+    return all(
+        encode(old[grid].as_given()) == encode(new[grid].as_given())
+        for grid in old.keys() & new.keys()
+    )
+
+
 def as_owned(shares: Sequence[LocalCells]) -> Cells:
     """All these ranks' cells, each as its owner has it rather than as a halo does."""
     own = [
@@ -149,6 +159,12 @@ def register(
             share = _with_repeats(share, grid)
         shares[name] = share
     return Registration(shares)
+
+
+def seam_reads(coupling: Coupling) -> dict[int, range]:
+    """Those of each seam that has any, and so has a plan."""
+    spans = enumerate(pairwise([0, *(coupling.input.seams or ())]), 1)
+    return {seam: range(a, b) for seam, (a, b) in spans if max(a, coupling.first) < b}
 
 
 def seam_suffix(seam: int) -> str:
