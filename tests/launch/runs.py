@@ -4,6 +4,7 @@ import random
 import shlex
 import socket
 from contextlib import ExitStack, suppress
+from hashlib import sha256
 from pathlib import Path
 
 from tests.harness import gridlink_command
@@ -33,10 +34,11 @@ def free_seeds():
 
 
 def token_file(run):
+    """The runs of one test have one token, and no other test's has it."""
     path = run.path / "secret"
     if not path.exists():
         path.touch(0o600)
-        path.write_text("0123456789abcdef" * 2 + "\n")
+        path.write_text(sha256(bytes(run.path.parent)).hexdigest()[:32] + "\n")
     return path
 
 

@@ -108,7 +108,10 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
             sync_folder(folder.path)
             with suppress(OSError):  # A full disk is stamped when it has room, before any shard.
                 stamp.write(disk, own)
-        return (found or own).identity if own.seal else folder.manifest().identity or Identity()
+        if not own.seal:
+            return folder.manifest().identity or Identity()
+        identity = (found or own).identity  # Under a new name, a used folder is still its run's.
+        return folder.served() if identity == Identity() else identity
 
     def _why_leave(self, folder: RunFolder) -> str:
         """A supervisor stops a moved run in good order. Meanwhile etcd would use the old name."""

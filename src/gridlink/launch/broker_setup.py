@@ -20,6 +20,7 @@ from gridlink.launch.broker_config import (
 from gridlink.launch.local import local_manifest
 from gridlink.launch.ownership import refuse_entangled_copy, require_own
 from gridlink.launch.resume import begin_job, refuse_memory_only, refuse_unchecked, resumed
+from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder, RunManifest
 
 SHORTEST_TOKEN = 16
@@ -74,6 +75,19 @@ def settle(
             config = replace(config, machine=machine, seed=usual.seed, shared_host=True)
         begin_job(folder, manifest, token, apart=bool(seeds))
     return config
+
+
+def refuse_new_host_name(folder: RunFolder, name: str) -> None:
+    """For a broker that is named after its host. To adopt a disk might take another host's."""
+    if folder.data_dir(name).exists():
+        return
+    for disk in sorted(folder.data_dir("").glob("*/")):
+        if stamp.has_data(disk) and locks.holder(folder, disk.name) is None:
+            raise ConfigError(
+                f"This host is called {name}, but {disk} holds what broker {disk.name} has saved, "
+                f"and no broker is using it. To go on with it, add --name {disk.name}. To add a "
+                f"broker with an empty disk, add --name {name}."
+            )
 
 
 def _read_token(path: Path) -> str:

@@ -320,6 +320,15 @@ class RunFolder:
             return "an unstarted copy"
         return manifest.identity.run
 
+    def served(self) -> Identity:
+        """Where machines share no folder, the run that has admitted a broker of this one."""
+        for file in (self.path / "brokers").glob("*.run"):
+            with suppress(ConfigError, ValueError, *GONE):  # Its own broker tells of damage.
+                found = stamp.read(self.data_dir(file.stem))
+                if found and file.read_text() in found.identity.lineage:
+                    return found.identity
+        return Identity()
+
     def _disks(self) -> list[Path]:
         return sorted(self.data_dir("").glob("*/"))
 

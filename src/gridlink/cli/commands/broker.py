@@ -94,6 +94,8 @@ def command(
     )
     addresses = seeds.replace(",", " ").split()
     unused = not place.manifest_file.exists()
+    if addresses and not name and share != SPARE:
+        broker_setup.refuse_new_host_name(place, config.name)
     config = broker_setup.settle(run, place, config, addresses, token_file, bool(machine))
     if config.seed is not None:
         tell_of_syncing(run)

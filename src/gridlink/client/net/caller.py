@@ -30,6 +30,8 @@ class Caller:
         self._connections = [
             connection for connection in self._connections if not connection.closed
         ]
+        if isinstance(message, m.Command):
+            message.run_id = self._poller.run_to_greet()
         self._connections.append(self._poller.dial(address, self._receive))
         self._connections[-1].send(message)
 

@@ -66,6 +66,11 @@ class RollCall:
     def has_found_a_new_run(self) -> bool:
         return self.is_blank and 0 < self._machines <= len(self._shares) and not self.why_refuse()
 
+    def knows(self, run: str) -> bool:
+        """Whether one who speaks for that run may be obeyed."""
+        earlier = (card.identity.run for card in self._earlier.values() if self.is_blank)
+        return run in ("", self._view.run.identity.run, *earlier)
+
     def admitted(self, card: BrokerInfo) -> None:
         self._earlier.pop(card.name, None)
         if card.machines and self._apart:

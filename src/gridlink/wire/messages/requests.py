@@ -16,6 +16,12 @@ class Request(Message):
     ticket: int
 
 
+class Command(Request, kw_only=True):
+    """An operator's. A broker that has yet to learn its own run takes any greeting."""
+
+    run_id: str = ""
+
+
 class RegisterRank(Request):
     """Begins a life of a rank, if its last life is `after`."""
 
@@ -83,7 +89,7 @@ class CommitCheckpointReply(Reply):
     restart_time: int
 
 
-class Detach(Request):
+class Detach(Command):
     component: str
     life: int = 0
     """Of a rank that speaks for itself. If another has taken its place, that one stays."""
@@ -94,7 +100,7 @@ class Detach(Request):
     """As in `Close`. Only the rank's exit can then show that the close was meant."""
 
 
-class Drain(Request):
+class Drain(Command):
     broker: str
     command: int = 0
     """Random, and the same in every copy that one command sends."""
@@ -108,7 +114,7 @@ class Recover(Request):
     """Even if the run may have gone on since those were made."""
 
 
-class Rewind(Request):
+class Rewind(Command):
     """It does nothing unless the run is still in this history."""
 
     cut: int
@@ -253,7 +259,7 @@ class GetRestartCountsReply(Reply):
     counts: dict[str, int]
 
 
-class Stop(Request):
+class Stop(Command):
     failed: str = ""
     """The machine whose failure is the reason, if that is it."""
     finished: bool = False

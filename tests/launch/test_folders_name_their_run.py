@@ -1,0 +1,66 @@
+"""A machine's folder speaks for the run that it has served, and for no other."""
+
+import socket
+
+import pytest
+
+import gridlink
+from gridlink.wire.folder import RunFolder
+from tests.cluster.seeds import etcd_or_skip
+from tests.harness import cli, gridlink_command, wait_until
+from tests.launch.runs import HOSTS, free_seeds, token_file
+from tests.launch.test_identity_apart import start, stopped
+from tests.launch.test_voters import voters
+from tests.runs.stories import GRID, exchange, pair
+
+
+@pytest.fixture
+def old(start_run):
+    etcd_or_skip()
+    return stopped(start_run)
+
+
+@pytest.mark.parametrize("joined", [True, False], ids=["in mid-run", "before its first rank"])
+def test_commands_for_an_old_folder_leave_the_run_at_its_addresses_alone(old, start_run, joined):
+    folder, run = RunFolder(old.path / "disk0"), start_run(pair(), up=False)
+    brokers = [start(run, ",".join(folder.manifest().seeds), index) for index in range(3)]
+    wait_until(lambda: RunFolder(run.path / "disk0").card("m0"))
+    voters(run.path / "disk0")
+
+    def join(component):
+        return gridlink.join(component, grid=GRID, run=run.path / "disk0")
+
+    if joined:
+        join("ocean").close()
+    assert cli("detach", "air", "--dir", folder.path).returncode
+    assert cli("down", "--dir", folder.path).returncode
+    with join("ocean") as ocean, join("air") as air:
+        exchange(ocean, air, 0, 10)
+    assert all(broker.alive for broker in brokers)
+
+
+def renamed(run, seeds, index, *options):
+    return run.start(
+        gridlink_command(
+            *("broker", run.file, "--dir", run.path / f"disk{index}", "--machine", f"m{index}"),
+            *("--seeds", seeds, "--token-file", token_file(run), "--listen", HOSTS[index]),
+            *options,
+        )
+    )
+
+
+def test_a_host_with_another_name_is_asked_which_broker_it_is(old):
+    broker, folder = renamed(old, free_seeds(), 0), RunFolder(old.path / "disk0")
+    wait_until(lambda: not broker.alive or folder.card(socket.gethostname()))
+    assert "add --name m0" in broker.output and broker.wait() == 1
+    assert [disk.name for disk in folder.data_dir("").iterdir()] == ["m0"]
+
+
+def test_brokers_that_are_all_given_new_names_begin_no_new_run_in_the_old_folders(old):
+    old.file.write_text(old.file.read_text() + '\n[timeouts]\nlost = "4s"\n')
+    seeds, folder = free_seeds(), RunFolder(old.path / "disk0")
+    brokers = [renamed(old, seeds, index, "--name", f"new{index}") for index in range(3)]
+    wait_until(lambda: any("is the coordinator" in broker.output for broker in brokers))
+    with pytest.raises(gridlink.GridlinkError):
+        gridlink.join("ocean", grid=GRID, run=folder.path)
+    wait_until(lambda: any("an earlier run" in each.output and not each.alive for each in brokers))
