@@ -4,7 +4,7 @@ from gridlink.client.admin import _inspect, browse
 from gridlink.config.coupling import inputs_of
 from gridlink.errors import Timeout
 from gridlink.plan import codec
-from gridlink.plan.registration import seam_suffix
+from gridlink.plan.registration import seam_reads, seam_suffix
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.wire.folder import RunFolder
 
@@ -18,8 +18,8 @@ def sourceless_ranks(
     for part in inputs[input].each_part() if input in inputs else ():
         if (key := part.key) not in view.couplings:
             continue
-        ends, bodies = enumerate(part.input.seams or (), 1), []
-        for seam in 0, *(seam for seam, end in ends if since is not None and since < end):
+        seams, bodies = seam_reads(part).items(), []
+        for seam in 0, *(seam for seam, reads in seams if since is not None and since < reads.stop):
             name = key + seam_suffix(seam)
             if not (found := _inspect(folder, view, component, "schedule", name, timeout)):
                 raise Timeout(f"{key} is not planned yet.", component)

@@ -19,6 +19,8 @@ from gridlink.wire.folder import RunFolder
 
 def preview(run: RunSpec, folder: RunFolder, remask: bool = False) -> Iterator[str]:
     """It changes nothing. Raises `ConfigError` if the job would be refused."""
+    if folder.is_half_edited():
+        raise ConfigError(f"A change was interrupted in {folder.path}. `gridlink up` ends it.")
     stored = folder.manifest().run
     yield from refuse_unheeded(run.components, stored.components)
     if folder.store_file.exists():

@@ -67,7 +67,7 @@ def resumed(run: RunSpec, folder: RunFolder, joins: bool = False) -> RunSpec:
         refuse_unheeded(run.components, run.components if joins else {})
         map_digests.record(run, folder)
         return run
-    if folder.handover_dir.exists():
+    if folder.is_half_edited():
         raise ConfigError(f"A change was interrupted in {folder.path}. `gridlink up` ends it.")
     saved = folder.manifest().run
     maps = map_digests.in_words(map_digests.rewritten(run, folder))

@@ -13,7 +13,7 @@ from gridlink.cluster.write_batcher import LEADER
 from gridlink.errors import ConfigError
 from gridlink.launch import local, locks, map_digests
 from gridlink.launch.edits.draft import Edit, Joins
-from gridlink.launch.edits.earlier_states import holder_of
+from gridlink.launch.edits.earlier_states import holder_of, require_room
 from gridlink.launch.edits.handover import complete, edit_of, hand_over
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
@@ -34,7 +34,7 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
     with locks.turn(folder):
         if locks.running(folder):
             return _through_brokers(folder, wanted)
-        if not folder.handover_dir.exists():
+        if not folder.is_half_edited():
             _require_store(folder)
         require_own(folder)
         complete(folder)
@@ -62,6 +62,7 @@ def _choose(stored_run: StoredRun, wanted: int | None) -> int:
 
 def _edit_again(folder: RunFolder, earlier: StoredRun) -> list[str]:
     """At a cut from before the last edit. Gives what there is to say of that."""
+    require_room(folder, earlier.edits)
     try:
         edit = edit_of(folder.manifest().run, folder, earlier, Joins())
     except ConfigError as error:
@@ -84,7 +85,7 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
     with locks.turn(parent):
         if locks.running(parent):
             raise ConfigError(f"Stop the run in {parent.path} with `gridlink down` first.")
-        if parent.handover_dir.exists():
+        if parent.is_half_edited():
             raise ConfigError(f"A change was interrupted in {parent.path}. `gridlink up` ends it.")
         _require_store(parent)
         parent.identify()  # It refuses a disk of another run.

@@ -15,7 +15,7 @@ _NAMED = 4
 
 def require_two(folder: RunFolder) -> None:
     """Raise `NotSaved` unless every acknowledged put is on two disks."""
-    if folder.handover_dir.exists():  # An edit, which begins only after a `down`, has them all.
+    if folder.is_half_edited():  # An edit, which begins only after a `down`, has them all.
         return
     paths = sorted(folder.data_dir("").glob("*/"))
     unclosed, scarce = [], []

@@ -20,6 +20,7 @@ from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.rows import Rows, collect
 from gridlink.regrid.strays import with_strays
 from gridlink.regrid.weights import weights
+from gridlink.util.durable import sync_file, sync_folder
 
 _TITLES = {
     "conservative": "Conservative remapping",
@@ -57,7 +58,9 @@ def write_map(
     try:
         with netCDF4.Dataset(unfinished, "w", format="NETCDF4_CLASSIC") as file:
             summary = _fill(file, method, source, target, cores, strays)
+        sync_file(unfinished)
         unfinished.replace(path)
+        sync_folder(unfinished.parent)
     except RuntimeError as error:
         raise ConfigError(f"{path}: cannot be written ({error}). Is the disk full?") from error
     finally:

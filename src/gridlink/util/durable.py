@@ -16,6 +16,12 @@ def write_whole(path: Path, content: bytes, mode: int = 0o600) -> None:
     sync_folder(path.parent)
 
 
+def sync_file(path: Path) -> None:
+    """For one that a library has written and closed."""
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+
+
 def sync_folder(path: Path) -> None:
     """Make the names in a folder durable, which syncing the files themselves does not."""
     descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)

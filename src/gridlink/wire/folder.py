@@ -194,6 +194,10 @@ class RunFolder:
         self._held = False
         self._anchor: _Anchor | None = None
 
+    def is_half_edited(self) -> bool:
+        """The manifest is the last to leave a handover. A user's folder may have that name too."""
+        return (self.handover_dir / self.manifest_file.name).exists()
+
     def outwait_outages(self) -> None:
         """From now on, its files are waited for while the file system fails to answer."""
         self.given_path = PatientPath(self.given_path)

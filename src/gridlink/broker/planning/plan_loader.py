@@ -4,7 +4,6 @@ If the input began with other weights, it waits for the changeover, and loads th
 """
 
 from collections.abc import Callable
-from itertools import pairwise
 from typing import NamedTuple, TypeVar
 
 from gridlink.broker.epoch import ShardEpoch
@@ -14,6 +13,7 @@ from gridlink.broker.planning.registry import Registry, as_failure, guarded
 from gridlink.broker.state.blob import Blob
 from gridlink.cluster.changeover import is_agreed
 from gridlink.plan import codec
+from gridlink.plan.registration import seam_reads
 from gridlink.plan.schedule import SendTable, ShardSchedule
 from gridlink.plan.sums import offload
 from gridlink.plan.sums.broker_sums import summed_early
@@ -72,12 +72,8 @@ class PlanLoader:
         self._done, self._failed = done, failed
         self._job: PlanJob | None = None
         self._planning = request
-        ends = () if request.assignment else request.coupling.input.seams or ()
-        self._seams = [
-            (request._replace(seam=seam), range(start, end))
-            for seam, (start, end) in enumerate(pairwise([0, *ends]), 1)
-            if max(start, request.coupling.first) < end
-        ]
+        seams = {} if request.assignment else seam_reads(request.coupling)
+        self._seams = [(request._replace(seam=seam), reads) for seam, reads in seams.items()]
         self._loading = self._reporting = False
         self.given_up: Failure | None = None
         """The cause may pass, as an unreadable map file can, so the next get clears it."""

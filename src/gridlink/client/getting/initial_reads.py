@@ -8,6 +8,7 @@ from gridlink.client.getting.confirmation import Confirmation
 from gridlink.client.getting.input import deadline_of
 from gridlink.client.getting.read_cursor import ReadReceipt
 from gridlink.client.net.session import Session
+from gridlink.config.edits.history import first_initial_read
 from gridlink.config.times.periods import due_times
 from gridlink.errors import StepReleased
 
@@ -17,15 +18,13 @@ class InitialReads:
         self,
         session: Session,
         flow: AnyInput,
-        begin: int,
         read: Callable[[int, float], Frame],
     ) -> None:
         self._session, self._read = session, read
         self._cursor, self.cursors = flow.cursor, flow.cursors
         self._coupling = coupling = flow.coupling
         self._confirmation = Confirmation(session)
-        first = coupling.round_up(begin) if coupling.input.initial else coupling.first
-        self.times = due_times(coupling.input.every, first, coupling.first)
+        self.times = due_times(coupling.input.every, first_initial_read(coupling), coupling.first)
 
     def next_time(self) -> int:
         """For a life that has made no read, of an input of which no put has been read."""

@@ -21,7 +21,7 @@ from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.carryover import Cut, Parts, cut_piece, cut_total, retimed
 from gridlink.plan.field_groups import gained_pairs
-from gridlink.plan.registration import LocalCells, Registration, grid_label
+from gridlink.plan.registration import Registration, grid_label, has_same_cells
 from gridlink.wire.body import Body
 from gridlink.wire.carryover import (
     COMPONENT_FILE,
@@ -115,7 +115,7 @@ class _Heir:
         if not (is_known or (carried.remasks and math.prod(cells.shape) == len(owners))):
             raise changed
         owners = owners[cells.index]
-        if not carried.remasks and len(strange := cells.index[cells.mask & (owners < 0)]):
+        if len(strange := cells.index[cells.mask & (owners < 0)]) and not carried.remasks:
             raise ConfigError(
                 f"cell {strange[0]} of {grid_label(grid)} belonged to no rank before the "
                 "last edit, so no steps were kept for it. Leave it out, or add --remask."
@@ -125,7 +125,7 @@ class _Heir:
             obstacle = ""
         if obstacle:
             changed = ConfigError(f"the mask of {grid_label(grid)} cannot change yet: {obstacle}")
-            if share.digest != carried.digests[grid]:
+            if len(strange) or share.digest != carried.digests[grid]:
                 raise changed
         if is_known and not share.partial:  # A partial grid's digest is of its shape alone.
             return
@@ -137,7 +137,7 @@ class _Heir:
                 cells.take(own & (owners == owner)), old, carried.remasks and not obstacle
             ):
                 had = self._old(self._rank).registration if self._rank in carried.files else None
-                if not (share.partial and had and _keeps_its_cells(had.grids, {grid: share})):
+                if not (share.partial and had and has_same_cells(had.grids, {grid: share})):
                     raise changed
 
     def add_seams(self, grids: Mapping[str, Grid]) -> None:
@@ -196,7 +196,7 @@ class _Heir:
         own = self.carried.own.get(self._rank)
         if own and own.registration != digest:
             old = self._old(self._rank).registration
-            own = own if _keeps_its_cells(old.grids, self.registration.grids) else None
+            own = own if has_same_cells(old.grids, self.registration.grids) else None
         standing = _standing(self.carried, own)
         names = {c.name for c in self._wired.values() if c.consumer == self._component}
         return msgspec.structs.replace(
@@ -223,14 +223,6 @@ def _own_outline(own: KeptStream, common: KeptStream, wired: Mapping[str, Coupli
         if key in wired and wired[key].input.versions:
             feeds[key].reach_back(wired[key], shared.floor, own.next)
     return KeptStream(own.next, b"", feeds)
-
-
-def _keeps_its_cells(old: Mapping[str, LocalCells], new: Mapping[str, LocalCells]) -> bool:
-    """An edit may have added or removed grids, or have asked for more about one."""
-    return all(
-        codec.encode(old[grid].as_given()) == codec.encode(new[grid].as_given())
-        for grid in old.keys() & new.keys()
-    )
 
 
 def _standing(carried: ComponentCarryover, own: OwnCursors | None) -> RankPosition:

@@ -65,10 +65,11 @@ def _cells_by_seam(
     """Those of these ranks that are unmasked at any put of each seam."""
     was, now, unput, origins = feed
     grid = now.output.grid
-    for end in now.input.seams or ():
+    for place, end in enumerate(now.input.seams or ()):
         read = end - now.input.every
         seam = was.seam_of(origins.get(read, read))
-        parts = [own.rows(grid, False)[: 0 if now.window(read)[1] < unput else None]]
+        is_open = now.window(read)[1] >= unput or (now.input.twin_seams and place % 2)
+        parts = [own.rows(grid, False)[: None if is_open else 0]]
         for old in olds:
             rows = old.rows(grid, bool(seam))
             parts.append(rows[(old.seams or {})[was.key][seam - 1]] if seam else rows)

@@ -18,6 +18,7 @@ from gridlink.config.expressions import operands, parse
 from gridlink.config.inputs import misfits
 from gridlink.config.levels import axis_of
 from gridlink.config.spec import (
+    EDIT_MARKS,
     Conversion,
     FieldSpec,
     InputSpec,
@@ -109,15 +110,16 @@ def with_versions(
     while kept and all(map(_is_todays, kept[-1], parts)):
         kept.pop()
     for k, (was, now) in enumerate(zip(before, parts, strict=True)):
-        marks = dict.fromkeys(("first_read", "versions", "windows", "seams"), UNSET)
         windows = (each for each in was.input.windows or () if each[2] >= oldest)
         yield (
             now.name,
             replace(
                 now.input,
                 first_read=was.input.first_read,
+                resumes_at=was.input.resumes_at,
+                unhad=was.input.unhad,
                 versions=tuple(each[k] for each in kept) or UNSET,
-                original=was.input.original or replace(was.input, **marks),
+                original=was.input.original or replace(was.input, **EDIT_MARKS),
                 windows=was.input.windows and tuple(windows),
             ),
         )

@@ -24,6 +24,7 @@ from gridlink.config.edits.late_declarations import matched, with_gains, with_st
 from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.levels import lie_apart
 from gridlink.config.spec import (
+    EDIT_MARKS,
     ComponentSpec,
     FieldSpec,
     GridSource,
@@ -36,7 +37,7 @@ from gridlink.config.units import clarifies
 from gridlink.errors import ConfigError
 
 _SOURCE = ("producer", "output", "reduce", "grid")
-_MARKS = dict.fromkeys(("first_read", "versions", "original", "windows", "seams"), UNSET)
+_MARKS = EDIT_MARKS | {"original": UNSET}
 OF_ALL_FIELDS = ("normalize", "weights", "strays", "strays_within", "spread", "areas")
 _NEW_NAME = "Add it under a new name, or begin a new run with run.begin."
 

@@ -166,7 +166,10 @@ def _standing(
             standing.offered[name] = max(each.offered for each in cursors)
     for key, resume in retiming.resumes.items():
         if key.startswith(prefix):
-            standing.early[key.removeprefix(prefix)] = resume
+            standing.early[name := key.removeprefix(prefix)] = resume
+            if doubt := retiming.doubts.get(key):
+                standing.cursors[name] = doubt.first, doubt.first, doubt.offered
+                standing.offered[name] = doubt.offered
     return standing
 
 

@@ -74,7 +74,13 @@ class Edit:
             or plan_name(old) != plan_name(new)
             or plans.goes_by_one(stored_run, old)
         )
-        return kept_reads.kept_feed(self._level, old, new, reweighted)
+        kept = kept_reads.kept_feed(self._level, old, new, reweighted)
+        if self._joins.masks and kept.whole_from <= self._level.reads[old.key].unfinished:
+            kept.floor = max(kept.floor, kept.whole_from)  # A finished read may lack new cells.
+        is_remapped = old.key in self._maps or unedited.input.weights != new.input.weights
+        if is_remapped and new.input.weights:
+            kept_reads.refuse_narrower_map(self._level, old, new, self._joins.masks)
+        return kept
 
     def _with_seams(self, new: Coupling, read: InputSpec) -> InputSpec:
         level, joins = self._level, self._joins
@@ -86,6 +92,8 @@ class Edit:
         may_widen = joins.wider_stand_ins or level.is_timeless(new.producer)
         remasks = joins.masks or (may_widen and not suffices)
         seams = kept_reads.seams(level, new, feed, self._retiming.origins.get(new.key), remasks)
+        if seams and kept_reads.may_reopen(level, new):
+            return replace(read, seams=tuple(sorted(seams * 2)), twin_seams=True)
         return replace(read, seams=tuple(seams) or UNSET)
 
     def write(self, draft: RunFolder, keeps_earlier: bool = True) -> RunSpec:
@@ -125,7 +133,7 @@ class Edit:
             if old.consumer == component and feed and feed.whole_from > reads.unfinished:
                 found[old.input.grid] = (
                     f"the saved steps of {key} have only the cells that it needed. First read "
-                    "those with the same mask.",
+                    "those with the same mask and cells, or give that input a new name.",
                     False,
                 )
             unread = max([reads.next, *(at[1] for at in level.idle.get(key, {}).values())])
@@ -183,7 +191,7 @@ class Edit:
             checkpoints=cuts,
             whole_from={input: feed.floor for input, feed in kept.items()},
             detached=old.detached,
-            detached_ranks=old.detached_ranks if same_ranks else frozenset(),
+            detached_ranks=self._stored_run.detached_ranks(name, spec.ranks),
             detaching=detaching,
             timeless=old.timeless,
             eastward=old.eastward,

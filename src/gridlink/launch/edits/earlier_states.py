@@ -4,16 +4,15 @@ A second edit begins there, if the run has not moved since, and so replaces the 
 one of its cuts begins there too, and makes the edit again.
 """
 
-import shutil
 from collections.abc import Iterable
-from contextlib import suppress
 
-from gridlink.config.edits.effects import has_same_sources
 from gridlink.config.spec import EarlierState, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import map_digests
+from gridlink.launch.edits import folders
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.util.durable import make_folder, sync_folder, write_whole
+from gridlink.util.own_files import PRIVATE, secure_folder
 from gridlink.wire.folder import RunFolder
 
 PREFIX = "before-edit-"
@@ -38,25 +37,7 @@ def holder_of(present: StoredRun, cut: int) -> StoredRun | None:
     if place is None:
         return None
     present.rewind(cut)
-    earlier = StoredRun(place).succeeding(present)
-    earlier.open_states()
-    with suppress(ConfigError):  # Its reads are then made again.
-        present.open_states(after_a_crash=True)
-        _pass_reads(earlier, present, cut)
-    return earlier
-
-
-def _pass_reads(earlier: StoredRun, present: StoredRun, cut: int) -> None:
-    """A consumer without checkpoints may have made reads since, of the puts before the cut."""
-    for key, old in earlier.view.couplings.items():
-        new = present.view.couplings.get(key)
-        if new and has_same_sources(old, new) and not old.checkpoint_every:
-            ranks = present.ranks(new.consumer).values()
-            unread = min((each.cursors[new.name].next_read for each in ranks), default=0)
-            if unread > new.first:
-                read = old.first_from(new.window(unread - new.input.every)[1] + 1)
-                for member in earlier.ranks(old.consumer).values():
-                    member.cursors[old.name].skip_to(min(read, old.first_after(cut)))
+    return StoredRun(place).succeeding(present)
 
 
 def has_moved(stored_run: StoredRun) -> bool:
@@ -87,9 +68,10 @@ def has_moved(stored_run: StoredRun) -> bool:
 def copy_records(stored_run: StoredRun) -> None:
     """Before the edit is decided. `move_steps` does the rest."""
     folder = stored_run.folder
-    _remove(place := _place(folder, stored_run.edits))
-    make_folder(place.path)
-    for file in *folder.path.glob(f"{folder.store_file.name}*"), folder.manifest_file:
+    folders.remove((place := _place(folder, stored_run.edits)).path)
+    make_folder(place.path, PRIVATE)
+    store = folder.store_file
+    for file in store, *folder.path.glob(f"{store.name}-wal"), folder.manifest_file:
         write_whole(place.path / file.name, file.read_bytes())
     map_digests.copy(folder, place)
 
@@ -100,30 +82,39 @@ def move_steps(folder: RunFolder, edited: RunSpec) -> None:
     It can be repeated. If the edit began from an earlier state, `prune` then removes them.
     """
     place = _place(folder, (edited.edits or 1) - 1)
+    make_folder(place.path, PRIVATE)
     for disk in folder.data_dir("").glob("*/"):
         make_folder(kept := place.data_dir(disk.name))
         for file in disk.glob("*.shard"):
-            shutil.move(file, kept / file.name)
+            folders.move_file(file, kept)
         sync_folder(kept)
         sync_folder(disk)
     if folder.inheritance_dir.exists():
-        make_folder(place.path)
         folder.inheritance_dir.rename(place.inheritance_dir)
         sync_folder(place.path)
 
 
-def prune(folder: RunFolder, states: Iterable[EarlierState]) -> None:
-    """Keep only these."""
-    kept = {_place(folder, each.number).path for each in states}
-    for path in {*folder.path.glob(f"{PREFIX}*")} - kept:
-        _remove(RunFolder(path))
+def prune(folder: RunFolder, run: RunSpec, states: Iterable[EarlierState]) -> None:
+    """Keep only these, and any folder that has a user's files in it."""
+    kept = {each.number for each in states}
+    for number in range((run.edits or 0) + 1):
+        path = _place(folder, number).path
+        if number not in kept and not folders.foreign(path):
+            folders.remove(path)
 
 
-def _remove(place: RunFolder) -> None:
-    """Its manifest goes first, so that nobody finds half of it."""
-    if place.path.exists():
-        place.manifest_file.unlink(missing_ok=True)
-        shutil.rmtree(place.path)
+def keep_private(folder: RunFolder) -> None:
+    """An earlier release left them open to all, and so may a copy."""
+    for each in folder.manifest().run.earlier or ():
+        if (path := _place(folder, each.number).path).exists():
+            secure_folder(path, PRIVATE, ())
+
+
+def require_room(folder: RunFolder, edits: int) -> None:
+    """Raises `ConfigError` unless the next edit can use its folders, and later remove them."""
+    for path in _place(folder, edits).path, folder.handover_dir, folders.draft_of(folder):
+        folders.require_made(path)
+    folders.require_made(folder.inheritance_dir, folder.path)
 
 
 def _place(folder: RunFolder, number: int) -> RunFolder:

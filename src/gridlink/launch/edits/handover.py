@@ -7,7 +7,6 @@ is such a draft too, which becomes a folder of its own.
 
 import logging
 import shutil
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -15,7 +14,7 @@ from gridlink.config.edits.effects import other_edits, refuse_at_sight
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks, map_digests
-from gridlink.launch.edits import earlier_states
+from gridlink.launch.edits import earlier_states, folders
 from gridlink.launch.edits.draft import Edit, Joins
 from gridlink.launch.edits.last_edit import mend_manifest
 from gridlink.launch.edits.stored_run import StoredRun
@@ -38,6 +37,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
     joins = Joins(new_cells, new_masks, request.exists() and not locks.running(folder))
     if has_store(folder):
         mend_manifest(folder)
+        earlier_states.keep_private(folder)
         drop_taken(folder)
         refuse_earlier_carryovers(run, folder)
         stored, maps = folder.manifest().run, map_digests.rewritten(run, folder)
@@ -48,6 +48,8 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
         except (ConfigError, OSError) as error:
             if not is_asked:
                 log.warning("A stand-in's mask cannot widen yet: %s", error)
+            elif isinstance(error, OSError):
+                raise ConfigError(f"An edit cannot be written to {folder.path}: {error}") from None
             elif maps or other_edits(stored, _with_ranks(run, stored)):
                 text = f"{folder.path} holds a different run, which cannot take these edits"
                 raise ConfigError(f"{text}: {error}") from None
@@ -75,20 +77,21 @@ def edit_of(run: RunSpec, folder: RunFolder, source: StoredRun, joins: Joins) ->
     remasked = (folder.manifest().run.remasked or 0) > (source.view.spec.edits or 0)
     joins = joins._replace(masks=joins.masks or remasked)
     refuse_at_sight(source.view.spec, run, joins.masks)
+    earlier_states.require_room(folder, source.edits)
     return Edit(run, source, joins, map_digests.rewritten(run, source.folder))
 
 
 def hand_over(folder: RunFolder, source: StoredRun, edit: Edit) -> None:
     """`source` is the folder's present state, or an earlier one."""
-    draft = RunFolder(folder.handover_dir.with_suffix(".draft"))
+    draft = RunFolder(folders.draft_of(folder))
+    folders.remove(draft.path)
     try:
-        _remove(draft.path)
         draft.write_manifest(replace(folder.manifest(), run=edit.write(draft)))
         if source.folder is folder:
             earlier_states.copy_records(source)
         draft.path.rename(folder.handover_dir)
     finally:
-        _remove(draft.path)
+        shutil.rmtree(draft.path, ignore_errors=True)
     complete(folder)
 
 
@@ -116,7 +119,8 @@ def drop_taken(folder: RunFolder) -> None:
     So are the carryovers whose new ranks are all on disk, with sound cells.
     """
     has_any = folder.inheritance_dir.exists() or any(folder.path.glob(f"{earlier_states.PREFIX}*"))
-    if not has_any or folder.handover_dir.exists() or locks.running(folder):
+    is_busy = folder.is_half_edited() or locks.running(folder)
+    if not has_any or is_busy:
         return
     stored_run = StoredRun(folder)
     view, spent = stored_run.view, folder.inheritance_dir / ".spent"
@@ -131,34 +135,35 @@ def drop_taken(folder: RunFolder) -> None:
             place = folder.inheritance_dir / name
             # A power cut can undo a join, and leave the record of it.
             if record.registration == "sealed" and place.exists() and stored_run.has_joined(name):
-                _remove(spent)
+                folders.remove(spent, folder.path)
                 place.rename(spent)  # No rank must find half of it.
                 sync_folder(folder.inheritance_dir)
-        _remove(spent)
+        folders.remove(spent, folder.path)
         if not any(folder.inheritance_dir.iterdir()):
             folder.inheritance_dir.rmdir()
-    states = view.spec.earlier or ()
-    earlier_states.prune(folder, (each for each in states if {*each.cuts} & {*view.cuts()}))
+    states = (each for each in view.spec.earlier or () if {*each.cuts} & {*view.cuts()})
+    earlier_states.prune(folder, view.spec, states)
 
 
 def complete(folder: RunFolder) -> None:
     new = RunFolder(folder.handover_dir)
-    if not new.path.exists():
+    if not folder.is_half_edited():
         return
+    folders.require_made(new.path)
     sync_folder(folder.path)
     if new.inheritance_dir.exists():
         earlier_states.move_steps(folder, new.manifest().run)
-        for log_file in folder.path.glob(f"{folder.store_file.name}-*"):
-            log_file.unlink()
+        for ending in "-wal", "-shm", "-journal":
+            (folder.path / (folder.store_file.name + ending)).unlink(missing_ok=True)
         sync_folder(folder.path)
     stores = sorted(new.path.glob(f"{new.store_file.name}*"))
     for path in (new.inheritance_dir, *stores, new.manifest_file):
         if path.exists():
             path.replace(folder.path / path.name)
             sync_folder(folder.path)
-    _remove(new.path)
+    folders.remove(new.path)
     sync_folder(folder.path)
-    earlier_states.prune(folder, folder.manifest().run.earlier or ())
+    earlier_states.prune(folder, run := folder.manifest().run, run.earlier or ())
 
 
 def _with_ranks(run: RunSpec, other: RunSpec) -> RunSpec:
@@ -167,8 +172,3 @@ def _with_ranks(run: RunSpec, other: RunSpec) -> RunSpec:
         for name, spec in run.components.items()
     }
     return replace(run, components=components)
-
-
-def _remove(path: Path) -> None:
-    if path.exists():
-        shutil.rmtree(path)

@@ -6,15 +6,19 @@ A producer rank keeps a step only for the ranks that need it, or for a cut.
 from contextlib import suppress
 from itertools import pairwise
 
+import numpy as np
+
 from gridlink.broker.state import cuts
 from gridlink.broker.state.rank_state import Retention
 from gridlink.config.coupling import Coupling
+from gridlink.config.cuts import cut_period
 from gridlink.config.times.periods import due_times
 from gridlink.config.versions import explicit_fields
 from gridlink.errors import ConfigError
 from gridlink.launch.edits.level import Level, uneven
 from gridlink.launch.edits.plans import last_ranks, planned, planned_needs
 from gridlink.launch.edits.progress import next_put
+from gridlink.plan.cell_query import CellIndex, Query
 from gridlink.plan.succession import needs_in, reads_other_cells
 from gridlink.wire.carryover import KeptFeed
 
@@ -151,6 +155,32 @@ def _gains_readers(
     return bool(gaining)
 
 
+def refuse_narrower_map(level: Level, old: Coupling, new: Coupling, remasks: bool) -> None:
+    """A map that was made for the producer's next mask would drop cells of its saved steps."""
+    from gridlink.regrid import mapfile
+
+    unput, grid = level.puts[old.producer][old.input.output], old.output.grid
+    reads = due_times(old.input.every, level.reads[old.key].unfinished, old.first_from(unput))
+    owed = {old.seam_of(t): t for t in reads if old.puts_in(t)[0] < unput}
+    ranks = last_ranks(level.stored_run, old.producer)
+    for seam, read in owed.items() if ranks else ():
+        wet = CellIndex(grid, ranks, old.key, seam).answer(Query()).cells
+        if not remasks:
+            wet = wet.take(~np.isin(wet.index, CellIndex(grid, ranks).answer(Query()).cells.index))
+        if len(wet) and mapfile.masks_any_source(new.input.weights, wet):
+            raise ConfigError(
+                f"the new map of {new.key} leaves out cells that {old.producer} has put for the "
+                f"read at t={read}. Make the map with the cells of both masks, or give the edited "
+                "input a new name."
+            )
+
+
+def may_reopen(level: Level, new: Coupling) -> bool:
+    """Whether a later rewind may go back into a window whose puts are all saved."""
+    last = next_put(level, new.producer, new.input.output) - new.output.every
+    return new.spans and bool(cut_period(level.run)) and last >= level.time
+
+
 def seams(
     level: Level, new: Coupling, kept: KeptFeed, origins: dict[int, int] | None, remasks: bool
 ) -> list[int]:
@@ -165,8 +195,6 @@ def seams(
         oldest = min([oldest, *(at[0] for at in level.idle.get(new.key, {}).values())])
         first = min(kept.floor, max(oldest, unended - every))
         origins = {t: t for t in due_times(every, first, unsaved) if new.puts_in(t)[0] < unput}
-    if new.input.weights:  # A map knows only one mask.
-        return []
     kinds = {read: (old.seam_of(origin), read >= unended) for read, origin in origins.items()}
     reads = [read for read in sorted(kinds) if remasks or kinds[read][0]]
     lasts = [read for read, then in pairwise(reads) if kinds[read] != kinds[then]] + reads[-1:]

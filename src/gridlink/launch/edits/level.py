@@ -4,7 +4,7 @@ There each output's ranks are at one step, each input's are at one read, and no 
 to replay. Ranks that nobody reads, or that have no sources, may be anywhere.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from itertools import product
 
 from gridlink.broker.planning.weights_report import first_wanted
@@ -15,6 +15,7 @@ from gridlink.config.cuts import cannot_go_back, own_program
 from gridlink.config.edits.earlier_fields import Reads
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
+from gridlink.launch.edits.made_reads import unfinished
 from gridlink.launch.edits.plans import Needs, needs_of
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.wire.carryover import Position
@@ -69,7 +70,9 @@ class Level:
 
     def needs(self, coupling: Coupling) -> Needs:
         if coupling.key not in self._needs:
-            self._needs[coupling.key] = needs_of(self.stored_run, coupling)
+            gone = () if self._moves(coupling.consumer) else self._gone(coupling)
+            found = needs_of(self.stored_run, coupling).items()
+            self._needs[coupling.key] = {rank: own for rank, own in found if rank not in gone}
         return self._needs[coupling.key]
 
     def needed(self, couplings: Iterable[Coupling]) -> set[int]:
@@ -79,6 +82,15 @@ class Level:
     def is_timeless(self, name: str) -> bool:
         view = self._view
         return view.components[name].timeless or own_program(view.specs[name]) == "stand-in"
+
+    def _gone(self, coupling: Coupling) -> Collection[int]:
+        """The consumer's ranks that have detached, and are owed nothing."""
+        return () if coupling.has_ended else self._view.components[coupling.consumer].detached_ranks
+
+    def _moves(self, name: str) -> bool:
+        """Whether its ranks may take each other's cells."""
+        ranks = len(self.stored_run.ranks(name))
+        return not self._same_cells or ranks != self.run.components[name].ranks
 
     def _is_archiver(self, name: str) -> bool:
         """What a program said when it joined holds only for the same command."""
@@ -128,15 +140,14 @@ class Level:
     def _find_reads(self, coupling: Coupling) -> None:
         key, name, consumer = coupling.key, coupling.name, coupling.consumer
         everyone = self.stored_run.ranks(consumer)
-        gone = () if coupling.has_ended else self._view.components[consumer].detached_ranks
-        ranks = {rank: each for rank, each in everyone.items() if rank not in gone}
+        ranks = {rank: each for rank, each in everyone.items() if rank not in self._gone(coupling)}
         start = coupling.first_after(self._view.restart_time(consumer))
         self.reads[key] = Reads(*[start if coupling.checkpoint_every else coupling.first] * 3)
         if not ranks:
             return
         own = self._positions(coupling, ranks)
         sourced = own.keys() if len({*own.values()}) == 1 else own.keys() & self.needs(coupling)
-        moves = not self._same_cells or len(everyone) != self.run.components[consumer].ranks
+        moves = self._moves(consumer)
         if consumer in self.archivers and moves:  # Even a rank over land has a share of each file.
             sourced = own.keys()
         kept, unread, reaches = zip(*(own[rank] for rank in sourced or own), strict=True)
@@ -256,9 +267,3 @@ class Level:
         models = [name for name in active if self.puts[name] and not self.is_timeless(name)]
         others = [name for name in active if not self.is_timeless(name)]
         return max([self.run.begin, *(restarts or map(self.goes_on.__getitem__, models or others))])
-
-
-def unfinished(member: RankState, input: str) -> int:
-    """The first read that the rank may not be done with. It may have died just after its get."""
-    cursor = member.cursors[input]
-    return cursor.unread if member.closed else cursor.kept

@@ -27,6 +27,12 @@ class _Saved(NamedTuple):
     puts: tuple[int, int]
 
 
+class Doubt(NamedTuple):
+    first: int
+    offered: int
+    """The read after the last that may have been got."""
+
+
 class Retiming:
     """Raises `ConfigError` if a saved step would be lost."""
 
@@ -36,6 +42,8 @@ class Retiming:
         """For each coupling with other times or sources: by new read, the old one that it takes."""
         self.resumes: dict[str, int] = {}
         """For the same: the time from which the consumer reads it."""
+        self.doubts: dict[str, Doubt] = {}
+        """For those of them whose consumer died, and may have got the first reads."""
         self.gaps: list[str] = []
         """In words, the reads for which no step was kept."""
         for consumer in level.known:
@@ -68,7 +76,11 @@ class Retiming:
             saved = {t: each for t, each in found.get(part.key, {}).items() if t >= first}
             windows = [(t, *each.puts) for t, each in saved.items() if each.puts != part.window(t)]
             marked = replace(
-                part.input, first_read=first, windows=tuple(windows) if saved else UNSET
+                part.input,
+                first_read=first,
+                windows=tuple(windows) if saved else UNSET,
+                resumes_at=self._first_unmade(old, resume),
+                unhad=self._unhad(olds[part.key]) if is_kin else UNSET,
             )
             if is_kin and part.reduced:
                 self._refuse_skip(olds[part.key], part, replace(part, input=marked).puts_in(first))
@@ -76,13 +88,15 @@ class Retiming:
             self.origins[part.key] = {t: s.origin for t, s in saved.items() if s.origin is not None}
         for part in olds.values():
             self._refuse_loss(part, is_kin)
+        if got := [t for part in parts if is_kin for t in self._perhaps_got(olds[part.key], part)]:
+            self.doubts |= dict.fromkeys(olds, Doubt(first, max(got) + new.input.every))
         if resume < first:
             self._note_gap(old, new, resume, first)
 
     def _resume(self, old: Coupling, new: Coupling) -> int:
         """A model goes on at its time. Any other consumer goes on after the puts it has had."""
         level, consumer = self._level, new.consumer
-        unread = min(level.reads[part.key].next for part in old.each_part())
+        unread = min(level.reads[part.key].unfinished for part in old.each_part())
         last = unread - old.input.every
         if old.checkpoint_every or new.checkpoint_every:
             time = level.goes_on[consumer]
@@ -95,13 +109,45 @@ class Retiming:
             time = min(new.soonest_read(max(had + 1, 0)), reaching)
         return new.round_up(max(time, new.soonest_read(new.output.begin)))
 
+    def _first_unmade(self, old: Coupling, resume: int) -> int:
+        """It is 0 until a put has been read, since reads of the `initial` file may be to come."""
+        has_begun = any(self._level.reads[p.key].next > old.first for p in old.each_part())
+        return resume if has_begun else old.input.resumes_at or 0
+
+    def _unhad(self, old: Coupling) -> int:
+        if (owed := self._level.reads[old.key].unfinished) <= old.first:
+            return old.input.unhad or 0
+        return min(old.puts_in(owed - old.input.every)[1] + 1, old.puts_in(owed)[0])
+
+    def _was_offered(self, old: Coupling, read: int) -> bool:
+        """Whether some rank without checkpoints may have got it."""
+        ranks = () if old.checkpoint_every else self._level.stored_run.ranks(old.consumer).values()
+        cursors = (each.cursors[old.name] for each in ranks)
+        is_whole = old.window(read)[1] < self._level.puts[old.producer][old.input.output]
+        return is_whole and any(
+            each.kept <= read < max(each.offered, each.unread) for each in cursors
+        )
+
+    def _perhaps_got(self, old: Coupling, new: Coupling) -> Iterator[int]:
+        """Such a read comes again, marked `repeated`. So it must hold nothing new."""
+        for read, origin in self.origins[new.key].items():
+            if not self._was_offered(old, origin):
+                continue
+            if new.reduced and new.window(read)[1] >= self._unput(new):
+                raise ConfigError(
+                    f"{old.consumer} may not be done with {old.key} at t={origin}, to which the "
+                    "edit would add later puts. First let a job end with that read."
+                )
+            yield read
+
     def _unput(self, new: Coupling) -> int:
         return next_put(self._level, new.producer, new.input.output)
 
     def _unread(self, old: Coupling) -> dict[int, tuple[int, int]]:
         """The reads that hold saved puts, with the first and last of those."""
         unput = self._level.puts[old.producer][old.input.output]
-        reads = due_times(old.input.every, self._level.reads[old.key].next, old.first_from(unput))
+        owed = self._level.reads[old.key].unfinished
+        reads = due_times(old.input.every, owed, old.first_from(unput))
         puts = {read: old.puts_in(read) for read in reads}
         last = unput - old.output.every
         return {read: (a, min(b, last)) for read, (a, b) in puts.items() if a <= last}
@@ -120,8 +166,8 @@ class Retiming:
                     first = min(round_up(period, begin), unput if origin is None else last)
                 saved = _Saved(origin, (first, last))
                 is_sound = first <= last and (origin is None or first < unput)
-                if is_sound and origin is not None and last >= unput:
-                    _refuse_other_weight(old, (begin, end), new, (first, unput - period))
+                if is_sound and origin is not None:
+                    _refuse_other_weight(old, (begin, end), new, (first, min(last, unput - period)))
             else:
                 near = (
                     t for t, (s, _) in unread.items() if s - period < last < s + old.output.every
@@ -138,7 +184,8 @@ class Retiming:
         if is_kin and view.cuts() and unput - old.output.every >= level.time:
             raise uneven(f'{old.producer} has steps of "{old.input.output}" past t={level.time}')
         for read in self._unread(old).keys() - self.origins.get(old.key, {}).values():
-            if old.reduced or old.consumer in level.archivers or read < level.time:
+            is_due = read < level.time or self._was_offered(old, read)
+            if old.reduced or old.consumer in level.archivers or is_due:
                 raise ConfigError(
                     f"{old.consumer} has yet to get {old.key} at t={read}, and no read of the "
                     "edited input could take its saved steps. First let a job end with that read, "
@@ -147,7 +194,7 @@ class Retiming:
 
     def _refuse_skip(self, old: Coupling, new: Coupling, first_puts: tuple[int, int]) -> None:
         """Puts that are still to come must count too, if the old input would have had them."""
-        owed = max(self._unput(new), old.puts_in(self._level.reads[old.key].next)[0])
+        owed = max(self._unput(new), old.puts_in(self._level.reads[old.key].unfinished)[0])
         if old.reduced and (skipped := round_up(new.output.every, owed)) < first_puts[0]:
             raise ConfigError(
                 f"no read of the edited {new.key} would hold the puts from t={skipped}, before "

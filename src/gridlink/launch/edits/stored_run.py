@@ -28,9 +28,11 @@ from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
+from gridlink.config.edits.effects import has_same_sources
 from gridlink.config.times.periods import round_up
 from gridlink.errors import ConfigError
 from gridlink.launch.edits.last_edit import stored_run_spec
+from gridlink.launch.edits.made_reads import pass_back
 from gridlink.plan import codec
 from gridlink.plan.footprint import footprint, is_sound
 from gridlink.plan.registration import Registration
@@ -67,22 +69,46 @@ class StoredRun:
         self.states: dict[str, ShardState] = {}
         self.states_of_carryovers: dict[str, ShardState] = {}
         """By component, where `ranks` has let old ranks join."""
-        self._lacks_nothing = False
+        self._lacks_nothing, self._later = False, self.view
         self._ranks: dict[str, dict[int, RankState]] = {}
         self._copies: dict[bytes, list[tuple[FolderDisk, str, Place]]] = {}
 
     def succeeding(self, later: "StoredRun") -> "StoredRun":
-        """An earlier state that goes on in place of the `later` keeps its rewinds and counts.
+        """An earlier state that goes on in place of the `later` takes all that outlives an edit.
 
-        Whoever has been detached since stays so.
+        That is its rewinds and counts, who has been detached, and the reads that were made.
         """
+        rewinds, self._later = later.view.run.rewinds[self.view.run.history :], later.view
         self.view.set("run", later.view.run)
         for name in self.view.spec.components.keys() & later.view.spec.components.keys():
             if not later.view.components[name].is_fed:
                 record = replace(self.view.components[name], detached=True, detaching={})
                 self.view.set(f"component/{name}", record)
+            elif gone := self.detached_ranks(name, self.view.specs[name].ranks):
+                record = replace(self.view.components[name], detached_ranks=gone)
+                self.view.set(f"component/{name}", record)
         self.last_life, self.edits, self.epochs = later.last_life, later.edits, later.epochs
+        if rewinds:
+            self.open_states()
+            with suppress(ConfigError):  # Its reads are then made again.
+                later.open_states(after_a_crash=True)
+                self._take_reads(later, min(rewinds))
         return self
+
+    def _take_reads(self, later: "StoredRun", cut: int) -> None:
+        for key, old in self.view.couplings.items():
+            new = later.view.couplings.get(key)
+            if new and has_same_sources(old, new) and not old.checkpoint_every:
+                gone = later.view.components[new.consumer].detached_ranks
+                theirs = [each for r, each in later.ranks(new.consumer).items() if r not in gone]
+                if theirs and (own := self.ranks(old.consumer).values()):
+                    pass_back(old, own, new, theirs, cut)
+
+    def detached_ranks(self, component: str, ranks: int) -> frozenset[int]:
+        """If it goes on with so many ranks."""
+        views = (v for v in (self.view, self._later) if component in v.spec.components)
+        same = (v.components[component] for v in views if v.specs[component].ranks == ranks)
+        return frozenset[int]().union(*(record.detached_ranks for record in same))
 
     def lacking_cuts(self) -> set[int]:
         """Those from which a consumer could not go on."""
@@ -268,7 +294,7 @@ class StoredRun:
             entry = m.LogEntry("", 0, 0, join, False, component, rank)
             state.apply(entry, Blob.of(MemoryBudget(0), body), spec)
         for member in state.members[component].values():
-            member.closed = member.has_closed
+            member.closed = member.has_closed and not olds[0].standing.offered  # Of 0.5.0.
         self.states_of_carryovers[component] = state
         return state.members[component]
 

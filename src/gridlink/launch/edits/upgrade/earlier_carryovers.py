@@ -15,7 +15,7 @@ from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks
-from gridlink.launch.edits.level import unfinished
+from gridlink.launch.edits.made_reads import unfinished
 from gridlink.launch.edits.plans import (
     carried_ranks,
     goes_by_one,
