@@ -44,8 +44,10 @@ def command(
         for line in check_files(run):
             typer.echo(line)
         if folder:
+            from gridlink.cli.own_grids import refuse_other_grids
             from gridlink.launch.preview import preview
 
+            refuse_other_grids(run, RunFolder(folder), run_file.parent)
             for line in preview(run, RunFolder(folder), remask):
                 typer.echo(line)
         else:

@@ -86,6 +86,7 @@ def command(
 
     from gridlink import RunHandle
     from gridlink.apps.monitor.history import recording
+    from gridlink.cli.own_grids import refuse_other_grids
     from gridlink.config.quantities import wall_duration
     from gridlink.launch import supervisor
     from gridlink.launch.launcher import Launcher, LocalLauncher
@@ -110,6 +111,7 @@ def command(
         folder = Path(tempfile.mkdtemp(prefix=prefix, dir="gridlink-runs"))
     place = RunFolder(folder)
     run = native or described.rehearse(place, can_restart=restarts > 0)
+    refuse_other_grids(run, place, run_file.parent)
 
     def job(redecompose: bool, remask: bool, repeatable: bool) -> int:
         launcher: Launcher
