@@ -37,7 +37,7 @@ from gridlink.plan import codec
 from gridlink.plan.cell_query import BUDGET_RANK
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import LocalCells
-from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.exclusive import exclusively, unused
 
 PARTS = ("values", "mask", "fraction")
@@ -166,10 +166,13 @@ class RecordingFile:
         for number, length in sorted(self._lengths().items(), reverse=True):
             path, offset = self._file(number), first[1] if number == first[0] else 0
             if number >= first[0] and length > offset:
-                folder.mkdir(parents=True, exist_ok=True)
+                make_folder(folder)
                 with path.open("r+b") as file, unused(folder / path.name).open("wb") as rest:
                     file.seek(rest.seek(offset))
                     shutil.copyfileobj(file, rest)
+                    rest.flush()
+                    os.fsync(rest.fileno())
+                    sync_folder(folder)
                     file.truncate(offset)
                     os.fsync(file.fileno())
 
