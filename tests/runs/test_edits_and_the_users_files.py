@@ -8,11 +8,12 @@ from pathlib import Path
 import pytest
 
 from gridlink import ConfigError
+from gridlink.apps.choices import regular_grid
 from gridlink.launch.edits import handover
 from gridlink.launch.preview import preview
 from gridlink.launch.rewind import rewind
 from tests.harness import cli
-from tests.runs.stories import pair
+from tests.runs.stories import model, pair
 from tests.runs.test_map_changed_in_place import job, write_map
 from tests.runs.test_reads_that_an_edit_owes import edit
 
@@ -129,3 +130,32 @@ def test_check_calls_an_interrupted_edit_so_and_not_damage(story, monkeypatch):
     with pytest.raises(ConfigError, match="was interrupted"):
         list(preview(run.spec, run.folder))
     job(run.up(), 80, 0)
+
+
+def test_a_store_that_cannot_be_written_ends_a_rewind_in_one_line(story):
+    job(run := story(FIRST), 40, 0)
+    script = (
+        "from gridlink.cli.main import main\n"
+        "from gridlink.cluster.store.sqlite_store import SqliteStore, StoreUnavailable\n"
+        "def swap(*_): raise StoreUnavailable('database or disk is full')\n"
+        "SqliteStore.swap = swap\n"
+        "main()"
+    )
+    process = run.script(script, "rewind", "--dir", run.dir)
+    assert (process.wait(), process.output) == (1, "gridlink: database or disk is full\n")
+
+
+def test_another_grid_in_an_archivers_command_is_refused_before_the_job(story):
+    def text(grid, name="air"):
+        command = f"gridlink archive --out {name} --grid {grid}"
+        return model("ocean", puts=True) + model(name, reads={"ocean": {}}, command=command)
+
+    (run := story(text("6x4"))).link("air", grid=regular_grid(6, 4)).close()
+    run.down()
+    run.file.write_text(text("12x6"))
+    for command in "check", "run":
+        assert "give the component a new name" in cli(command, run.file, "--dir", run.dir).stderr
+    assert run.folder.stopped_file.exists()
+    for right in text("12x6", "finer"), text("6x4 --region 0,360,-90,90"):
+        run.file.write_text(right)
+        assert cli("check", run.file, "--dir", run.dir).returncode == 0

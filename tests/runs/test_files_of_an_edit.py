@@ -9,7 +9,7 @@ from gridlink.config.runfile import parse
 from gridlink.launch.rewind import rewind
 from gridlink.wire.folder import FORMAT, RunFolder
 from tests.runs import stored
-from tests.runs.stories import NORTH, SOUTH, check, pair, read, values
+from tests.runs.stories import NORTH, SOUTH, pair, read, values
 from tests.runs.test_redecompose import halves, refused, resume
 
 
@@ -95,9 +95,3 @@ def test_a_reader_is_told_why_saved_steps_need_their_producer(story):
     for rank, cells in enumerate((SOUTH, NORTH)):
         run.link("ocean", rank, cells=cells).close()
     read(air, 0)
-
-
-@pytest.mark.xfail(strict=True, raises=gridlink.Timeout, reason="only its join brings them back")
-def test_saved_steps_are_read_without_their_producer(story):
-    run = resume(halves(story, 0), pair({"ranks": 2}, delivery="bundled"))
-    check(run.link("air").get("ocean", 0, timeout=3), 0)

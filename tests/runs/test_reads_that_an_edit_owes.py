@@ -5,7 +5,7 @@ import pytest
 from gridlink import ConfigError, UsageError
 from gridlink.launch.rewind import rewind
 from tests.runs import test_edits, test_retiming
-from tests.runs.stories import NORTH, SOUTH, check, globe, model, put, read, table
+from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, model, put, read, table
 from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
 
 
@@ -156,3 +156,67 @@ def test_a_detach_before_the_cut_outlives_a_rewind_to_an_edit(story):
     for t in range(60, 400, 10):
         put(ocean, t)
         read(air, t, cells=SOUTH)
+
+
+@pytest.mark.parametrize("every, window", [(80, (60, 70)), (60, (60, 110))])
+def test_a_sum_that_was_read_under_other_times_counts_once_after_a_rewind(story, every, window):
+    def sums(every):
+        return text(reduce="sum", every=every, lag=10)
+
+    put_until(run := story(sums(80)), 60)
+    run.link("air").close()
+    edit(run, sums(60))
+    put_until(run, 120)
+    with run.link("air") as air:
+        assert air.get("ocean", 60).window == (0, 50)
+    run.down()
+    rewind(run.folder, 60)
+    edit(run, sums(every))
+    put_until(run, 120)
+    frame = (air := run.link("air")).get("ocean", air.next_time("ocean"))
+    assert frame.window == window
+    assert frame["x"][0, 0] == pytest.approx(sum(range(window[0], window[1] + 1, 10)))
+
+
+@pytest.mark.parametrize("oceans", [1, 2])
+def test_readers_that_stopped_apart_each_go_on_from_their_own_read(story, oceans):
+    def models(**input):
+        reads = {"ocean": {"max_behind": 30, **input}}
+        return model("ocean", oceans, puts=True, checkpoint_every=60) + model("air", 2, reads=reads)
+
+    def put_all(end):
+        for rank, cells in enumerate(INDEX.reshape(oceans, -1)):
+            with run.link("ocean", rank, cells=cells) as ocean:
+                put(ocean, *range(ocean.restart_time, end, 10), cells=cells)
+                ocean.checkpoint(end)
+
+    run, halves = story(models()), [(0, SOUTH, 50), (1, NORTH, 20)]
+    put_all(60)
+    airs = [run.link("air", rank, cells=cells) for rank, cells, _ in halves]
+    for rank, cells, unread in halves:
+        read(airs[rank], *range(0, unread, 10), cells=cells)
+        airs[rank].close()
+    with pytest.raises(ConfigError, match="a rewind helps only if"):
+        edit(run, models(normalize="cell"))
+    edit(run, models() + model("other", reads={"ocean": {"max_behind": 30}}))
+    put_all(120)
+    with pytest.raises(ConfigError, match="stopped at different reads"):
+        run.link("air", 1, cells=SOUTH)
+    airs = [run.link("air", rank, cells=cells) for rank, cells, _ in halves]
+    for rank, cells, unread in halves:
+        assert airs[rank].next_time("ocean") == unread
+        for t in range(unread, 120, 10):
+            check(frame := airs[rank].get("ocean", t), t, cells)
+            assert not frame.repeated
+
+
+def test_a_job_that_a_consumer_never_joined_leaves_its_last_read_finished(story):
+    put_until(run := story(text(reduce="sum", every=60, lag=10)), 60)
+    with run.link("air") as air:
+        air.get("ocean", 60)
+    run.down()
+    rewind(run.folder, 60)
+    run.up()
+    edit(run, text(reduce="sum", every=60, lag=10, budget="x"))
+    put_until(run, 120)
+    assert run.link("air").next_time("ocean") == 120

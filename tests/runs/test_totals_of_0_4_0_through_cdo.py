@@ -10,12 +10,16 @@ from pathlib import Path
 
 import netCDF4
 import numpy as np
+import pytest
 
+from gridlink import ConfigError
 from tests.grids.gridfiles import EAST, NORTH, write
 from tests.harness import Run, cli
 from tests.runs import stored
+from tests.runs.test_edits import edit
 
 ARCHIVE = "totals_through_cdo_0.4.0.tar.gz"
+SEA = np.arange(32).reshape(4, 8) != 9
 TEXT = """
 [components.rivers]
 ranks = 1
@@ -26,6 +30,11 @@ ranks = 1
 grid = "sea.nc"
 inputs.in = { from = "rivers.out", weights = "map.nc" }
 """
+
+
+def text_of(archive):
+    masked = TEXT.replace('"sea.nc"', '{ file = "sea.nc", mask = "mask" }')
+    return masked if "coast" in archive else TEXT
 
 
 def total(run, t):
@@ -39,11 +48,18 @@ def store(archive):
         files = [Path(scratch, f"{name}.nc") for name in ("rivers", "sea", "map")]
         for path, size in zip(files[:2], (90, 45), strict=True):
             lon, lat = np.arange(size / 2, 360, size), np.arange(size / 2 - 90, 90, size)
-            write(path, {"lon": ("lon", lon, EAST), "lat": ("lat", lat, NORTH)})
+            axes = {"lon": ("lon", lon, EAST), "lat": ("lat", lat, NORTH)}
+            write(path, axes)
         cli("weights", *files[:2], "-o", files[2])
         with netCDF4.Dataset(files[2], "a") as file:
             file.CDO = "2.1"
-        run = Run(scratch, TEXT)
+            if "coast" in archive:
+                write(files[1], axes | {"mask": ("lat lon", SEA * 1)})
+                file["mask_b"][:], rows = SEA.ravel(), file["row"][:] - 1
+                file["S"][:] *= SEA.ravel()[rows]
+                overlaps = file["S"][:] * file["area_b"][:][rows]
+                file["area_a"][:] = np.bincount(file["col"][:] - 1, overlaps)
+        run = Run(scratch, text_of(archive))
         run.dir.mkdir()
         run.folder.token_file.touch(0o600)
         run.folder.token_file.write_text("stored")
@@ -52,12 +68,32 @@ def store(archive):
         stored.pack(run.dir, archive, (*stored.RUN_FOLDER, "token", "../*.nc"))
 
 
-def test_totals_through_a_map_of_cdo_do_not_change_in_silence(start_run, tmp_path, caplog):
-    stored.unpack(ARCHIVE, tmp_path)
-    run = start_run(re.sub(r"\w+\.nc", lambda name: str(tmp_path / name[0]), TEXT), up=False)
-    stored.unpack(ARCHIVE, run.dir)
+def resumed(start_run, tmp_path, archive):
+    stored.unpack(archive, tmp_path)
+    run = start_run(
+        re.sub(r"\w+\.nc", lambda name: str(tmp_path / name[0]), text_of(archive)), up=False
+    )
+    stored.unpack(archive, run.dir)
+    return run
+
+
+def test_a_total_that_today_s_weights_would_lose_on_a_coast_is_kept(start_run, tmp_path):
+    run = resumed(start_run, tmp_path, "totals_to_a_coast_0.4.0.tar.gz").up()
+    np.testing.assert_allclose([total(run, t) for t in (1, 2, 3)], 8)
+    run.down()
+    assert cli("rewind", "--dir", run.dir, "--to", 0).returncode == 0
+    np.testing.assert_allclose(total(run.up(), 0), 8)
+    run.down()
+    text = run.file.read_text() + '[components.new]\nranks = 1\ninputs.in = "rivers.out"\n'
+    with pytest.raises(ConfigError, match="in place of the map"):
+        edit(run, text).up()
+    edit(run, re.sub(r'weights = ".*"', 'strays = "nearest"', text))
     np.testing.assert_allclose(total(run.up(), 1), 8)
-    assert "sea.in no longer shares out totals" in caplog.text
+
+
+def test_totals_through_a_map_of_cdo_with_no_coast_go_on(start_run, tmp_path):
+    run = resumed(start_run, tmp_path, ARCHIVE)
+    np.testing.assert_allclose(total(run.up(), 1), 8)
     run.down()
     with run.file.open("a") as file:
         file.write('[components.new]\nranks = 1\ninputs.in = "rivers.out"\n')

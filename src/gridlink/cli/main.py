@@ -11,6 +11,7 @@ from typing import Annotated
 
 import typer
 
+from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.errors import GridlinkError
 from gridlink.util.outlet import Outlet
 
@@ -90,5 +91,5 @@ def _obey(wanted: str) -> None:
         build(wanted)(prog_name="gridlink")
     except GridlinkError as error:
         sys.exit(f"{type(error).__name__}: {error}")
-    except OSError as error:
+    except (OSError, StoreUnavailable) as error:
         sys.exit(f"gridlink: {error}")

@@ -143,7 +143,7 @@ def lacks_stop(view: ClusterMetadata, disks: Mapping[str, DiskState]) -> bool:
 
 def why_old(view: ClusterMetadata, disks: Mapping[str, DiskState], place: object) -> str:
     """Why a folder that all the brokers share must be refused: its records are an old copy."""
-    if lacks_stop(view, disks) or lacked_checkpoints(view, disks):
+    if lacks_stop(view, disks):
         return records_older_than(place)
     epochs = {shard: disk.log_index[0] for shard, disk in disks.items()}
     return why_later(epochs, view.placements, place) or why_undone(view, disks, place)

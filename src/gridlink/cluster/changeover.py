@@ -56,7 +56,7 @@ def reads_by_revision(
 def _starts(agreed: Changeover, coupling: Coupling, rewinds: Sequence[int]) -> dict[int, int]:
     """No rank has made the reads after a rewind's cut, and a cut keeps the cells of all ranks."""
     latest = m.ANY
-    for cut in rewinds[agreed.history :]:
+    for cut in () if m.ANY in agreed.starts.values() else rewinds[agreed.history :]:
         whole_from = min(agreed.whole_from, coupling.first_from(coupling.output.boundary(cut)))
         latest = min(latest, max(coupling.first_after(cut), whole_from))
     return {revision: min(start, latest) for revision, start in sorted(agreed.starts.items())}
@@ -109,7 +109,7 @@ class Changeovers:
                 return {name: replace(last, impasse=impasse) for name, last in lasts.items()}
         for part in parts:
             last, own = lasts[part.name], [each for each in said if each.coupling == part.key]
-            if any(each.differs for each in own) and not refusal:
+            if any(each.differs for each in own) and not refusal and start < m.ANY:
                 log.warning(
                     "%s is planned again, and has corrected weights from its read at t=%d on.",
                     part.key,

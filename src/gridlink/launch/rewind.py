@@ -1,15 +1,11 @@
 """Takes a run back to a cut, or begins another experiment there."""
 
 import shutil
-from contextlib import closing
 
-import msgspec
 from msgspec.structs import replace
 
 from gridlink.client import admin
 from gridlink.cluster.rewinding import account, choose_cut, refuse_lost
-from gridlink.cluster.store.sqlite_store import SqliteStore
-from gridlink.cluster.write_batcher import LEADER
 from gridlink.errors import ConfigError
 from gridlink.launch import local, locks, map_digests
 from gridlink.launch.edits.draft import Edit, Joins
@@ -48,10 +44,7 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
             if manifest.format < WITH_CHANGEOVERS:
                 refuse_half_planned(manifest.run, folder, cut)
             folder.create(manifest)
-        record = msgspec.msgpack.encode(stored_run.view.run.rewound(cut))
-        with closing(SqliteStore(folder.store_file)) as store:
-            if not store.swap(LEADER, stored_run.ballot, {"run": record}):
-                raise ConfigError(f"A broker is using {folder.store_file}. Stop it first.")
+        stored_run.store_rewind(cut)
         return cut, lines
 
 

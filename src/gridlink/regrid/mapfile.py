@@ -137,6 +137,12 @@ def masks_any_source(path: str | os.PathLike[str], source: Cells) -> bool:
         return not _is_unmasked(file, "source", source).all()
 
 
+def masks_any_target(path: str | os.PathLike[str]) -> bool:
+    with open_file(path) as file:
+        mask = side_of(file, "target").mask
+        return mask in file and bool((file.numbers(mask) <= 0).any())
+
+
 def _is_unmasked(file: File, role: str, cells: Cells) -> Bools:
     """If the map states no mask, a source that it does not link may hold anything, and is left."""
     side, size = side_of(file, role), math.prod(cells.shape)

@@ -29,18 +29,15 @@ def excuses_grids(record: ComponentRecord, coupling: Coupling, stored: Container
     return noted or UP_TO_0_4 in stored or record.was_edited_earlier(coupling.name)
 
 
-def warning_of_totals(coupling: Coupling) -> str:
-    """For an input that 0.4.0 began, if it has totals that today's weights may lose."""
-    if not (coupling.input.weights and any(each.extensive for each in coupling.fields.values())):
-        return ""
+def would_lose_totals(coupling: Coupling, revision: int) -> bool:
+    """0.4.0 shared totals out by the source areas in CDO's maps, which leave out masked targets."""
+    has_totals = any(each.extensive for each in coupling.fields.values())
+    if not (revision == UP_TO_0_4 and coupling.input.weights and has_totals):
+        return False
     from gridlink.regrid import mapfile
 
-    if not mapfile.misstates_areas(coupling.input.weights):
-        return ""
-    return (
-        "no longer shares out totals by the source areas in CDO's map, as Gridlink 0.4.0 did, so "
-        'what falls on masked targets is now lost. To keep it, use strays = "nearest" and no map.'
-    )
+    path = coupling.input.weights
+    return mapfile.misstates_areas(path) and mapfile.masks_any_target(path)
 
 
 def warning_of_grids(refusal: Exception) -> str:

@@ -108,6 +108,8 @@ class OwnCursors(Struct):
     registration: bytes
     """Its digest."""
     cursors: dict[str, Position]
+    finished: dict[str, Time] = {}
+    offered: dict[str, Time] = {}
 
 
 class ComponentCarryover(Struct):

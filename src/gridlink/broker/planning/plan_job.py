@@ -28,7 +28,7 @@ from gridlink.plan.tiling import tiles
 from gridlink.plan.tiling.splicing import splice
 from gridlink.plan.vectors_and_totals import plan_name, todays_revision
 from gridlink.plan.weighting import GridRefused
-from gridlink.upgrade.weights import excuses_grids, warning_of_grids, warning_of_totals
+from gridlink.upgrade.weights import excuses_grids, warning_of_grids
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
@@ -224,7 +224,7 @@ class PlanJob:
         """A plan of many tiles would hold up the shard's puts on its way down the chain."""
         many = len(self._planned) > 1
         schedule = splice(self._planned) if many else self._planned[0]
-        fault = warning_of_totals(self._coupling) if self._excuses_grids else ""
+        fault = ""
         for refusal in reversed(self._excused or ()):
             text = f"input {self._coupling.key}: {refusal}"
             if self._excuses_grids and isinstance(refusal, GridRefused):

@@ -20,6 +20,7 @@ from gridlink.plan.sums.broker_sums import summed_early
 from gridlink.plan.sums.early_sums import begun_early
 from gridlink.plan.tiling import tiles
 from gridlink.plan.vectors_and_totals import revision_of, todays_revision
+from gridlink.upgrade.weights import would_lose_totals
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.report import Failure
@@ -181,7 +182,13 @@ class PlanLoader:
         epoch, registry, request = self._epoch, self._registry, self._request
         name = outgoing_plan(epoch, registry, request)
 
-        def ask_producers(plans: list[ShardSchedule]) -> None:
+        def study(stored: list[Buffer]) -> tuple[list[ShardSchedule], bool]:
+            stays = bool(name) and would_lose_totals(self._coupling, revision_of(name))
+            return [codec.decode(each, ShardSchedule) for each in stored], stays
+
+        def ask_producers(studied: tuple[list[ShardSchedule], bool]) -> None:
+            plans, stays = studied
+
             def answered(answers: dict[str, Buffer]) -> None:
                 kept: weights_report.KeptReads = {}
                 for answer in answers.values():
@@ -190,7 +197,7 @@ class PlanLoader:
                 if name:
                     usable = request._replace(revision=revision_of(name))
                     outgoing = weights_report.Outgoing(
-                        usable.revision, plans[1], usable.name == name
+                        usable.revision, plans[1], usable.name == name, stays
                     )
                 if epoch.state.generation >= epoch.view.run.fence:
                     report = weights_report.report(epoch, self._coupling, outgoing, plans[0], kept)
@@ -200,9 +207,7 @@ class PlanLoader:
             registry.scatter(self._topic, m.QueryKept, shards, answered, self.give_up)
 
         blobs = [blob, epoch.state.schedules[name]] if name else [blob]
-        self._compute(
-            blobs, lambda stored: [codec.decode(s, ShardSchedule) for s in stored], ask_producers
-        )
+        self._compute(blobs, study, ask_producers)
 
     def _loaded(self, loaded: Loaded) -> None:
         if self._coupling.key in self._epoch.state.couplings:

@@ -40,6 +40,8 @@ class Outgoing(NamedTuple):
     schedule: ShardSchedule
     is_usable: bool
     """It is not, once a field has gained another meaning."""
+    stays: bool = False
+    """For good, since it keeps a total that today's would not."""
 
 
 def kept_reads(epoch: ShardEpoch, coupling: Coupling) -> KeptReads:
@@ -79,6 +81,7 @@ def report(
     if is_usable := outgoing is not None and outgoing.is_usable:
         found.differs = bool(todays.change or todays.refusal)
         found.kept_from = found.whole_from if todays.change == Change.CELLS else 0
+        found.kept_from = m.ANY if outgoing and outgoing.stays else found.kept_from
     for rank in old.keys() | new.keys() if is_usable else old:
         member = epoch.state.members[coupling.consumer][rank]
         cursor, had, has = member.cursors[coupling.name], old.get(rank, set()), new.get(rank, set())

@@ -34,6 +34,7 @@ SPILL_AT = 0.75
 """The share of the memory budget past which blobs are written out, and dropped from memory."""
 RETRY = 0.5
 """Seconds before a read or write that has failed is tried again."""
+_FILES_A_GENERATION = 10**9
 _FAILING = 3.0
 """For how long a disk counts as failing after a read or write that nothing tries again at once."""
 _LONGEST_FAILING = 24.0
@@ -76,11 +77,13 @@ class ShardStore:
         shard: str,
         files: dict[int, int],
         witness: Callable[[], Witnessed | None] = lambda: None,
+        generation: int = 0,
     ) -> None:
         self._witness = witness
         self._env, self._disk, self._memory, self._shard = env, disk, memory, shard
         self._files = files
-        self._number = max(files, default=0)
+        self._number = max(files, default=max(generation - 1, 0) * _FILES_A_GENERATION)
+        """A backup may still have the files of an earlier stay, which must not seem newer."""
         self._log: list[Record] = []
         self._places: dict[bytes, Place] = {}
         self._unmovable: set[int] = set()

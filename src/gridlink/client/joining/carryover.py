@@ -228,7 +228,12 @@ def _own_outline(own: KeptStream, common: KeptStream, wired: Mapping[str, Coupli
 def _standing(carried: ComponentCarryover, own: OwnCursors | None) -> RankPosition:
     common = carried.standing
     if own:
-        return msgspec.structs.replace(common, cursors=common.cursors | own.cursors)
+        return msgspec.structs.replace(
+            common,
+            cursors=common.cursors | own.cursors,
+            finished=common.finished | own.finished,
+            offered=common.offered | own.offered,
+        )
     if carried.uneven:
         raise ConfigError(
             f'its component\'s ranks stopped at different reads of "{carried.uneven[0]}", which '

@@ -239,6 +239,23 @@ def needs_more(old: InputSpec, new: InputSpec) -> bool:
     return any(getattr(old, key) != getattr(new, key) for key in keys)
 
 
+def keeps_its_reads(stored: RunSpec, run: RunSpec, consumer: str, input: str) -> bool:
+    """Whether the edit at most adds fields to the input, or takes some away."""
+    runs = with_settings(stored, run), with_stored_vectors(run, stored)
+    old, new = (inputs_of(_unmarked(each).components, consumer)[input] for each in runs)
+    if not (has_same_sources(old, new) and has_same_times(old, new)):
+        return False
+    names = old.input.fields.keys() & new.input.fields.keys()
+
+    def meaning(whole: Coupling) -> Iterator[object]:
+        yield getattr(whole, "merge", None)
+        for part in whole.each_part():
+            yield replace(part.input, fields={}), part.vectors
+            yield {n: (part.input.fields[n], each) for n, each in part.fields.items() if n in names}
+
+    return [*meaning(old)] == [*meaning(new)]
+
+
 def has_same_sources(old: Coupling, new: Coupling) -> bool:
     """Whether the new input can go on with the old one's saved steps."""
     were, are = (

@@ -46,7 +46,7 @@ def carry_over_component(
         new = replace(level.run.components[component], outputs={}, inputs={}, merges={})
         before = before | {component: new}
     members = stored_run.ranks(component) if component in level.known else {}
-    standing, streams = _standing(level, retiming, component, [*members.values()]), {}
+    standing, streams = _standing(level, retiming, component, members), {}
     for name, unput in level.puts.get(component, {}).items():
         stays = name in level.run.components[component].outputs
         fed = (k for k in feeds if (wired[k].producer, wired[k].input.output) == (component, name))
@@ -84,6 +84,7 @@ def carry_over_component(
         {grid: share.digest for grid, share in grids.items()},
         {grid: _owners(cells, grid) for grid in grids},
         _own_cursors(level, component, standing, members),
+        uneven=[name for name in standing.cursors if f"{component}.{name}" in level.ahead],
         components=before,
         files=files,
         furthest=furthest,
@@ -146,8 +147,9 @@ def _retimed(feed: KeptFeed, new: Coupling, origins: Mapping[int, int], unput: i
 
 
 def _standing(
-    level: Level, retiming: Retiming, component: str, members: list[RankState]
+    level: Level, retiming: Retiming, component: str, ranks: Mapping[int, RankState]
 ) -> RankPosition:
+    members = ranks.values()
     view, prefix = level.stored_run.view, f"{component}."
     standing = RankPosition(
         {},
@@ -159,7 +161,8 @@ def _standing(
     )
     for key in level.positions.keys() - retiming.origins.keys():
         if (name := key.removeprefix(prefix)) != key:
-            cursors = [member.cursors[name] for member in members]
+            slowest = ranks.keys() - level.ahead.get(key, set())
+            cursors = [ranks[rank].cursors[name] for rank in slowest]
             standing.cursors[name] = level.positions[key]
             standing.early[name] = min(each.early for each in cursors)
             standing.finished[name] = min(each.finished for each in cursors)
@@ -180,9 +183,13 @@ def _own_cursors(
     own: dict[int, OwnCursors] = {}
     begins_to_put = level.run.components[component].outputs and not level.puts.get(component)
     for name in () if begins_to_put else standing.cursors:
+        for rank in members if f"{component}.{name}" in level.ahead else ():
+            own.setdefault(rank, OwnCursors(members[rank].registration.digest, {}))
         for rank, position in level.idle.get(f"{component}.{name}", {}).items():
             own.setdefault(rank, OwnCursors(members[rank].registration.digest, {}))
+            cursor = members[rank].cursors[name]
             own[rank].cursors[name] = position
+            own[rank].finished[name], own[rank].offered[name] = cursor.finished, cursor.offered
     return own
 
 

@@ -48,7 +48,7 @@ class Edit:
         self._stored_run, self._joins, self._maps = stored_run, joins, maps
         self._view = view = stored_run.view
         self._cuts = sorted({*view.cuts()} - stored_run.lacking_cuts())
-        self._level = level = Level(stored_run, run, same_cells=not joins.cells)
+        self._level = level = Level(stored_run, run, not joins.cells, same_masks=not any(joins))
         self._retiming = Retiming(level, edited(view.spec, run, progress(level)))
         self.gaps, wired = self._retiming.gaps, couplings(self._retiming.run.components)
         self._unedited = couplings(with_gains(with_settings(view.spec, run), run).components)
@@ -64,6 +64,7 @@ class Edit:
 
     def _kept(self, old: Coupling, new: Coupling) -> KeptFeed:
         stored_run, unedited = self._stored_run, self._unedited[old.key]
+        plans.refuse_lost_totals(stored_run, old, new)
         earlier_carryovers.note_filled_in(stored_run, old)
         earlier_carryovers.refuse_other_cells(stored_run, old, [unedited, new])
         if not (self._joins.cells or self._joins.masks):

@@ -7,9 +7,11 @@ is such a draft too, which becomes a folder of its own.
 
 import logging
 import shutil
+from math import inf
 
 from msgspec.structs import replace
 
+from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.config.edits.effects import other_edits, refuse_at_sight
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
@@ -17,6 +19,7 @@ from gridlink.launch import locks, map_digests
 from gridlink.launch.edits import earlier_states, folders
 from gridlink.launch.edits.draft import Edit, Joins
 from gridlink.launch.edits.last_edit import mend_manifest
+from gridlink.launch.edits.live_copy import go_back_to_its_steps
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder
@@ -38,6 +41,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
     if has_store(folder):
         mend_manifest(folder)
         earlier_states.keep_private(folder)
+        go_back_to_its_steps(folder)
         drop_taken(folder)
         refuse_earlier_carryovers(run, folder)
         stored, maps = folder.manifest().run, map_digests.rewritten(run, folder)
@@ -45,10 +49,10 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
         try:
             if is_asked or joins.wider_stand_ins:
                 _make_edit(run, folder, joins)
-        except (ConfigError, OSError) as error:
+        except (ConfigError, OSError, StoreUnavailable) as error:
             if not is_asked:
                 log.warning("A stand-in's mask cannot widen yet: %s", error)
-            elif isinstance(error, OSError):
+            elif not isinstance(error, ConfigError):
                 raise ConfigError(f"An edit cannot be written to {folder.path}: {error}") from None
             elif maps or other_edits(stored, _with_ranks(run, stored)):
                 text = f"{folder.path} holds a different run, which cannot take these edits"
@@ -150,6 +154,8 @@ def complete(folder: RunFolder) -> None:
     if not folder.is_half_edited():
         return
     folders.require_made(new.path)
+    if (new.manifest().run.edits or inf) <= (folder.manifest().run.edits or 0):
+        return folders.remove(new.path)  # It was completed, and has stayed in a refreshed backup.
     sync_folder(folder.path)
     if new.inheritance_dir.exists():
         earlier_states.move_steps(folder, new.manifest().run)

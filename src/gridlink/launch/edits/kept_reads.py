@@ -34,7 +34,10 @@ def kept_feed(level: Level, old: Coupling, new: Coupling, reweighted: bool) -> K
     whole_from = max(whole.values(), default=0)
     floors = {rank: feed.floor for rank, feed in feeds.items()}
     is_even = max(floors.values(), default=0) <= reads.oldest
-    needed = feeds.keys() if is_even else feeds.keys() & level.needed([old])
+    needed = {*feeds}
+    if not is_even:
+        needs, ahead = level.needs(old), level.ahead.get(old.key, set())
+        needed &= {source for rank in needs.keys() - ahead for source in needs[rank]}
     floor = max((floors[rank] for rank in needed), default=max(whole_from, reads.oldest))
     if needed and min(floors[rank] for rank in needed) <= reads.unfinished < floor:
         raise uneven(

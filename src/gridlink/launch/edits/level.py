@@ -1,7 +1,8 @@
 """The one rule for edits: a run is edited only where it stands *level*.
 
 There each output's ranks are at one step, each input's are at one read, and no model has anything
-to replay. Ranks that nobody reads, or that have no sources, may be anywhere.
+to replay. Ranks that nobody reads, or that have no sources, may be anywhere. So may
+those of a mere reader, in an input that the edit leaves alone.
 """
 
 from collections.abc import Collection, Iterable
@@ -13,10 +14,12 @@ from gridlink.broker.state.shard_state import output_name
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.cuts import cannot_go_back, own_program
 from gridlink.config.edits.earlier_fields import Reads
+from gridlink.config.edits.effects import keeps_its_reads
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
+from gridlink.launch import map_digests
 from gridlink.launch.edits.made_reads import unfinished
-from gridlink.launch.edits.plans import Needs, needs_of
+from gridlink.launch.edits.plans import Needs, goes_by_one, needs_of
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.wire.carryover import Position
 from gridlink.wire.messages import ANY
@@ -33,7 +36,10 @@ def uneven(how: str) -> ConfigError:
 class Level:
     """Where a stopped run stands, as far as the edited `run` goes on. Raises `ConfigError`."""
 
-    def __init__(self, stored_run: StoredRun, run: RunSpec, same_cells: bool) -> None:
+    def __init__(
+        self, stored_run: StoredRun, run: RunSpec, same_cells: bool, same_masks: bool = False
+    ) -> None:
+        self._same_masks = same_masks
         self.stored_run, self.run, self._same_cells = stored_run, run, same_cells
         self._view = view = stored_run.view
         self.known = [name for name in run.components if name in view.spec.components]
@@ -57,7 +63,9 @@ class Level:
         self.reads: dict[str, Reads] = {}
         self.positions: dict[str, Position] = {}
         self.idle: dict[str, dict[int, Position]] = {}
-        """By input, the ranks that have no sources, and go on from elsewhere."""
+        """By input, the ranks that go on from elsewhere: they have no sources, or are `ahead`."""
+        self.ahead: dict[str, set[int]] = {}
+        """By input, those with sources that have made more reads than the slowest."""
         for name, spec in view.spec.components.items():
             self.puts[name] = {output: self._next_put(name, output) for output in spec.outputs}
         for coupling in self.inputs.values():
@@ -91,6 +99,17 @@ class Level:
         """Whether its ranks may take each other's cells."""
         ranks = len(self.stored_run.ranks(name))
         return not self._same_cells or ranks != self.run.components[name].ranks
+
+    def _stays(self, old: Coupling) -> bool:
+        """Whether a read that only some ranks have made will mean the same to the rest."""
+        name, spec, stored = old.consumer, self.run.components[old.consumer], self._view.spec
+        is_model = spec.outputs or spec.checkpoint_every or old.checkpoint_every
+        if is_model or old.input.read_every or self._moves(name) or not self._same_masks:
+            return False
+        is_remapped = old.key in map_digests.rewritten(self.run, self.stored_run.folder)
+        if is_remapped or goes_by_one(self.stored_run, old):
+            return False
+        return keeps_its_reads(stored, self.run, name, old.name.partition(".")[0])
 
     def _is_archiver(self, name: str) -> bool:
         """What a program said when it joined holds only for the same command."""
@@ -150,6 +169,9 @@ class Level:
         moves = self._moves(consumer)
         if consumer in self.archivers and moves:  # Even a rank over land has a share of each file.
             sourced = own.keys()
+        slowest = min((own[rank][1] for rank in sourced), default=0)
+        if (ahead := {r for r in sourced if own[r][1] > slowest}) and self._stays(coupling):
+            self.ahead[key], sourced = ahead, sourced - ahead
         kept, unread, reaches = zip(*(own[rank] for rank in sourced or own), strict=True)
         # If one may be further on than its cursor says, so may all.
         self.positions[key] = min(kept), min(unread), ANY if ANY in reaches else min(reaches)
@@ -162,7 +184,8 @@ class Level:
         if sourced and min(unread) < max(unread):
             raise uneven(
                 f'only some ranks of {consumer} have made the read of "{name}" at t={min(unread)}'
-                " (if the others cannot, give that input a new name)"
+                " (a rewind helps only if it goes back before that read; if the others cannot make "
+                "it, give that input a new name)"
             )
         undone = (max(unfinished(ranks[rank], name), own[rank][0]) for rank in sourced or own)
         self.reads[key] = Reads(min(kept), min(undone), min(unread))

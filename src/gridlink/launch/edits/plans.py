@@ -26,7 +26,7 @@ from gridlink.plan.succession import needs_in
 from gridlink.plan.tiling import tiles
 from gridlink.plan.vectors_and_totals import lone_components, plan_name, undeclared
 from gridlink.plan.weighting import GridRefused
-from gridlink.upgrade.weights import excuses_grids
+from gridlink.upgrade.weights import excuses_grids, would_lose_totals
 from gridlink.wire.messages import ANY
 
 Needs = dict[int, set[int]]
@@ -199,6 +199,15 @@ def planned_needs(
 def goes_by_one(stored_run: StoredRun, coupling: Coupling) -> bool:
     """Whether a plan of an earlier release may yet serve a read."""
     return bool(stored_run.earlier_plans(coupling))
+
+
+def refuse_lost_totals(stored_run: StoredRun, old: Coupling, new: Coupling) -> None:
+    """No edit carries a plan over, so one that the upgrade has kept for good would go."""
+    if goes_by_one(stored_run, old) and would_lose_totals(new, min(stored_run.revisions(old))):
+        raise ConfigError(
+            f"{new.key} still has the weights of 0.4.0. After any edit, its map would lose "
+            'what falls on masked targets. Give it strays = "nearest" in place of the map.'
+        )
 
 
 def last_ranks(stored_run: StoredRun, component: str) -> Ranks:

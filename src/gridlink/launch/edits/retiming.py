@@ -16,6 +16,7 @@ from gridlink.config.spec import InputSpec, RunSpec
 from gridlink.config.times.periods import due_times, round_up
 from gridlink.errors import ConfigError
 from gridlink.launch.edits.level import Level, uneven
+from gridlink.launch.edits.made_reads import Had
 from gridlink.launch.edits.progress import next_put
 
 
@@ -49,8 +50,10 @@ class Retiming:
         for consumer in level.known:
             olds = inputs_of(level.stored_run.view.spec.components, consumer)
             for name, new in inputs_of(run.components, consumer).items():
-                old = olds.get(name)
-                if old and not (has_same_sources(old, new) and has_same_times(old, new)):
+                if not (old := olds.get(name)):
+                    continue
+                is_same = has_same_sources(old, new) and has_same_times(old, new)
+                if not is_same or any(self._had(part) != "no" for part in old.each_part()):
                     self._retime(old, new)
         self.run = with_inputs(run, lambda c, name, read: self._marked.get(f"{c}.{name}", read))
 
@@ -60,6 +63,8 @@ class Retiming:
             return
         if any(level.inputs[key].has_ended for key in olds):
             raise uneven(f'{old.consumer} has detached, and may yet repeat reads of "{old.name}"')
+        if olds.keys() & level.ahead.keys():
+            raise uneven(f'only some ranks of {old.consumer} have made a read of "{old.name}"')
         is_kin, resume = has_same_sources(old, new), self._resume(old, new)
         if new.consumer in level.archivers and not (is_kin and old.input.every == new.input.every):
             raise ConfigError(
@@ -103,11 +108,18 @@ class Retiming:
         elif level.puts[consumer]:
             time = max(min(level.goes_on[consumer], unread), (last + 1) * (unread > old.first))
         else:
-            had = old.puts_in(last)[1]
+            totals = (self._last_put(p) for p in old.each_part() if self._had(p) == "yes")
+            had = max([old.puts_in(last)[1], *totals])
             unhad = max(had + part.output.every for part in old.each_part())
             reaching = max(max(unhad, 0) + part.input.lag for part in new.each_part())
             time = min(new.soonest_read(max(had + 1, 0)), reaching)
         return new.round_up(max(time, new.soonest_read(new.output.begin)))
+
+    def _had(self, old: Coupling) -> Had:
+        return self._level.stored_run.had_totals.get(old.key, "no")
+
+    def _last_put(self, old: Coupling) -> int:
+        return self._level.puts[old.producer][old.input.output] - old.output.every
 
     def _first_unmade(self, old: Coupling, resume: int) -> int:
         """It is 0 until a put has been read, since reads of the `initial` file may be to come."""
@@ -115,6 +127,8 @@ class Retiming:
         return resume if has_begun else old.input.resumes_at or 0
 
     def _unhad(self, old: Coupling) -> int:
+        if self._had(old) == "yes":
+            return self._last_put(old) + 1
         if (owed := self._level.reads[old.key].unfinished) <= old.first:
             return old.input.unhad or 0
         return min(old.puts_in(owed - old.input.every)[1] + 1, old.puts_in(owed)[0])
@@ -123,10 +137,9 @@ class Retiming:
         """Whether some rank without checkpoints may have got it."""
         ranks = () if old.checkpoint_every else self._level.stored_run.ranks(old.consumer).values()
         cursors = (each.cursors[old.name] for each in ranks)
-        is_whole = old.window(read)[1] < self._level.puts[old.producer][old.input.output]
-        return is_whole and any(
-            each.kept <= read < max(each.offered, each.unread) for each in cursors
-        )
+        if old.window(read)[1] > self._last_put(old):
+            return self._had(old) == "perhaps"
+        return any(each.kept <= read < max(each.offered, each.unread) for each in cursors)
 
     def _perhaps_got(self, old: Coupling, new: Coupling) -> Iterator[int]:
         """Such a read comes again, marked `repeated`. So it must hold nothing new."""
@@ -149,8 +162,8 @@ class Retiming:
         owed = self._level.reads[old.key].unfinished
         reads = due_times(old.input.every, owed, old.first_from(unput))
         puts = {read: old.puts_in(read) for read in reads}
-        last = unput - old.output.every
-        return {read: (a, min(b, last)) for read, (a, b) in puts.items() if a <= last}
+        last, is_had = self._last_put(old), self._had(old) == "yes"
+        return {t: (a, min(b, last)) for t, (a, b) in puts.items() if (b if is_had else a) <= last}
 
     def _saved(self, old: Coupling, new: Coupling, resume: int) -> Iterator[tuple[int, _Saved]]:
         unread, unput, period = self._unread(old), self._unput(new), new.output.every

@@ -18,7 +18,7 @@ from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.changes import replay
 from gridlink.broker.storage.shard_file import Record, read_log
 from gridlink.client.joining.carryover import inherit
-from gridlink.cluster.admission import why_old
+from gridlink.cluster.admission import lacked_checkpoints, why_old
 from gridlink.cluster.changeover import reads_by_revision
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import Ranks
@@ -30,9 +30,9 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
 from gridlink.config.edits.effects import has_same_sources
 from gridlink.config.times.periods import round_up
-from gridlink.errors import ConfigError
+from gridlink.errors import ConfigError, DataLost
 from gridlink.launch.edits.last_edit import stored_run_spec
-from gridlink.launch.edits.made_reads import pass_back
+from gridlink.launch.edits.made_reads import Had, pass_back
 from gridlink.plan import codec
 from gridlink.plan.footprint import footprint, is_sound
 from gridlink.plan.registration import Registration
@@ -70,6 +70,9 @@ class StoredRun:
         self.states_of_carryovers: dict[str, ShardState] = {}
         """By component, where `ranks` has let old ranks join."""
         self._lacks_nothing, self._later = False, self.view
+        self.had_totals: dict[str, Had] = {}
+        """By input, once it has succeeded a later state."""
+        self._mended: dict[str, object] = {}
         self._ranks: dict[str, dict[int, RankState]] = {}
         self._copies: dict[bytes, list[tuple[FolderDisk, str, Place]]] = {}
 
@@ -102,7 +105,7 @@ class StoredRun:
                 gone = later.view.components[new.consumer].detached_ranks
                 theirs = [each for r, each in later.ranks(new.consumer).items() if r not in gone]
                 if theirs and (own := self.ranks(old.consumer).values()):
-                    pass_back(old, own, new, theirs, cut)
+                    self.had_totals[key] = pass_back(old, own, new, theirs, cut)
 
     def detached_ranks(self, component: str, ranks: int) -> frozenset[int]:
         """If it goes on with so many ranks."""
@@ -112,7 +115,18 @@ class StoredRun:
 
     def lacking_cuts(self) -> set[int]:
         """Those from which a consumer could not go on."""
-        return cuts_with(self.view, self.gaps(), self.schedules)
+        return cuts_with(self.view, self.gaps(), self.schedules) | self.unreached_cuts()
+
+    def unreached_cuts(self) -> set[int]:
+        """Those that are on record, and later than all that is left of some shard."""
+        logs, reached = self._newest_logs(), m.ANY
+        for name, record in self.view.components.items():
+            for log in filter(None, map(logs.get, record.shards)):
+                if (
+                    own := max(log[-1].state.checkpoints.get(name, 0), record.inherited)
+                ) < record.checkpoint:
+                    reached = min(reached, own)
+        return {cut for cut in self.view.cuts() if cut > reached}
 
     def gaps(self) -> set[Gap]:
         """Of the newest copy of each shard. It reads no steps."""
@@ -163,6 +177,14 @@ class StoredRun:
         for state in self.states.values():
             state.follow(self.view.run.rewinds, self.view.couplings)
 
+    def store_rewind(self, cut: int) -> None:
+        """The one call that changes the folder."""
+        records = self._mended | {"run": self.view.run.rewound(cut)}
+        writes = {key: msgspec.msgpack.encode(record) for key, record in records.items()}
+        with closing(SqliteStore(self.folder.store_file)) as store:
+            if not store.swap(LEADER, self.ballot, writes):
+                raise ConfigError(f"A broker is using {self.folder.store_file}. Stop it first.")
+
     def open_states(self, after_a_crash: bool = False) -> None:
         """Find a copy of each shard that lacks nothing, or raise `ConfigError`.
 
@@ -206,7 +228,12 @@ class StoredRun:
     def carryover(self, component: str) -> ComponentCarryover | None:
         """What the last edit left to the component, unless its ranks have taken that."""
         place = self.folder.inheritance_dir / component
-        return load_component(place, self.view.spec, component) if place.exists() else None
+        try:
+            return load_component(place, self.view.spec, component) if place.exists() else None
+        except DataLost:
+            if self.has_joined(component):  # A refreshed backup may have an earlier edit's.
+                return None
+            raise
 
     def registrations(self, ranks: dict[int, RankState]) -> dict[int, Registration]:
         members = sorted(ranks.items())
@@ -302,6 +329,8 @@ class StoredRun:
         """Those of its carryover."""
         place = self.folder.inheritance_dir / component
         ranks = sorted(int(file.name) for file in place.glob("*") if file.name.isdigit())
+        if ranks and (carried := self.carryover(component)) and carried.files:
+            ranks = sorted(carried.files)
         return {rank: load(place / str(rank), RankCarryover) for rank in ranks}
 
     def revisions(self, coupling: Coupling) -> set[int]:
@@ -382,6 +411,10 @@ class StoredRun:
             refusal := why_old(self.view, {shard: log[-1].state}, self.folder.data_dir(""))
         ):
             raise ConfigError(refusal)
+        lacked = lacked_checkpoints(self.view, {shard: log[-1].state}) if log else {}
+        for name, record in lacked.items():  # As in a copy of a live run.
+            self._mended[f"component/{name}"] = record
+            self.view.set(f"component/{name}", record)
         return log
 
     def _replayed(self, log: list[Record]) -> ShardState:

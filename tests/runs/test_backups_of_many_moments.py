@@ -1,0 +1,96 @@
+"""A backup may have files from several moments: it was refreshed, or made as the run went on."""
+
+import shutil
+import subprocess
+from contextlib import suppress
+
+import pytest
+
+from gridlink import DataLost
+from gridlink.errors import NotSaved
+from gridlink.launch.edits import handover
+from gridlink.launch.rewind import rewind
+from tests.runs.stories import exchange, pair
+from tests.runs.test_map_changed_in_place import job
+from tests.runs.test_reads_that_an_edit_owes import edit
+
+CUTS = {"checkpoint_every": 40}
+ON_ONE_MACHINE = {"brokers": 2, "simulate_machines": False}
+
+
+def copy(run, *patterns):
+    (backup := run.path / "backup").mkdir(exist_ok=True)
+    files = [file for pattern in patterns or ["*"] for file in run.dir.glob(pattern)]
+    subprocess.run(["cp", "-a", *files, backup], check=True)
+
+
+def restore(run):
+    shutil.rmtree(run.dir)
+    (run.path / "backup").rename(run.dir)
+    return run
+
+
+def test_one_that_was_refreshed_over_edits_goes_on(story, monkeypatch):
+    def copy_first(folder, complete=handover.complete):
+        copy(run)
+        complete(folder)
+
+    run = story(pair(CUTS, CUTS), **ON_ONE_MACHINE)
+    for end in 40, 80:
+        job(run.up(), end, 0)
+        copy(run)
+    with monkeypatch.context() as patch:
+        patch.setattr(handover, "complete", copy_first)
+        edit(run, pair(CUTS, CUTS, delivery="bundled"))
+    run.down(), copy(run)
+    job(run.up(), 120, 0)
+    edit(run, pair(CUTS, CUTS, delivery="direct"))
+    job(run, 160, 0)
+    copy(run)
+    assert {"handover", "inheritance"} <= {each.name for each in restore(run).dir.iterdir()}
+    assert run.up().link("ocean").restart_time == 160
+    job(run, 200, 0)
+
+
+def copy_around_a_checkpoint(run, before, after):
+    ocean, air = run.link("ocean"), run.link("air")
+    for end, patterns in (40, before), (80, after):
+        exchange(ocean, air, *range(ocean.next_time("out"), end, 10))
+        ocean.checkpoint(end), air.checkpoint(end)
+        exchange(ocean, air, end, end + 10)
+        for name in run.broker_processes():
+            run.pause_broker(name)
+        copy(run, *patterns)
+        for name in run.broker_processes():
+            run.resume_broker(name)
+    ocean.close(), air.close(), run.down()
+
+
+RECORDS, STEPS = ["cluster.sqlite*", "run.json", "token"], ["data"]
+
+
+def goes_on_from(run):
+    with suppress(DataLost):
+        run.up().link("ocean").close(), run.link("air").close()
+    with suppress(NotSaved):
+        run.down()
+    time = run.up().link("ocean").restart_time
+    job(run, 120, 0)
+    return time
+
+
+@pytest.mark.parametrize("before, after, time", [(RECORDS, STEPS, 80), (STEPS, RECORDS, 40)])
+def test_a_copy_of_a_live_run_goes_on_from_the_steps_that_it_has(story, before, after, time):
+    copy_around_a_checkpoint(run := story(pair(CUTS, CUTS), **ON_ONE_MACHINE), before, after)
+    assert goes_on_from(restore(run)) == time
+
+
+def test_in_the_runs_own_folder_only_a_rewind_gives_up_the_later_checkpoint(story):
+    copy_around_a_checkpoint(run := story(pair(CUTS, CUTS), **ON_ONE_MACHINE), STEPS, RECORDS)
+    subprocess.run("rm -r run/* && cp -a backup/* run", shell=True, cwd=run.path, check=True)
+    with pytest.raises(DataLost, match="gridlink rewind"):
+        run.up().link("ocean")
+    with pytest.raises(NotSaved):
+        run.down()
+    assert rewind(run.folder, None)[0] == 40
+    assert goes_on_from(run) == 40
