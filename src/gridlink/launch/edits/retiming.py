@@ -179,8 +179,10 @@ class Retiming:
                     first = min(round_up(period, begin), unput if origin is None else last)
                 saved = _Saved(origin, (first, last))
                 is_sound = first <= last and (origin is None or first < unput)
-                if is_sound and origin is not None:
-                    _refuse_other_weight(old, (begin, end), new, (first, min(last, unput - period)))
+                is_open, counted = last >= unput, (first, min(last, unput - period))
+                must_fit = new.input.reduce == "mean" if is_open else counted != (begin, end)
+                if is_sound and origin is not None and must_fit:
+                    _refuse_other_weight(old, (begin, end), new, counted)
             else:
                 near = (
                     t for t, (s, _) in unread.items() if s - period < last < s + old.output.every
@@ -237,8 +239,9 @@ def _refuse_other_weight(
     """A saved total counts as these new puts. So they must begin when it does, or last as long."""
     (a, b), (c, d) = old.stands_for(*had), new.stands_for(*puts)
     is_exact = a == c or b - a == d - c or old.output.every == new.output.every
-    if new.input.reduce == "mean" and not is_exact:
+    if not is_exact:
         raise ConfigError(
-            f"the open mean of {new.key} holds {b - a} s, which would count as {d - c} s under the "
-            "new period. Make the edit after a later job, or give the edited input a new name."
+            f"the open {new.input.reduce} of {new.key} holds {b - a} s, which would count as "
+            f"{d - c} s under the new period. Make the edit after a later job, or give the edited "
+            "input a new name."
         )
