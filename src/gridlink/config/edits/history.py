@@ -55,7 +55,8 @@ def first_initial_read(coupling: Coupling) -> int:
     read, first = coupling.input, coupling.first
     if not read.initial:
         return first
-    if read.resumes_at is UNSET and read.windows is not UNSET and read.original:  # As in 0.6.0.
+    if read.resumes_at is UNSET and read.windows is not UNSET and read.original:
+        # An earlier release noted no time, but left a gap only to a new file.
         is_late = first > replace(coupling, input=replace(read, first_read=UNSET)).first
         if is_late and basename(read.initial) == basename(read.original.initial):
             return first

@@ -205,7 +205,7 @@ def refuse_lost_totals(stored_run: StoredRun, old: Coupling, new: Coupling) -> N
     """No edit carries a plan over, so one that the upgrade has kept for good would go."""
     if goes_by_one(stored_run, old) and would_lose_totals(new, min(stored_run.revisions(old))):
         raise ConfigError(
-            f"{new.key} still has the weights of 0.4.0. After any edit, its map would lose "
+            f"{new.key} still has an earlier release's weights. After any edit, its map would lose "
             'what falls on masked targets. Give it strays = "nearest" in place of the map.'
         )
 

@@ -321,7 +321,8 @@ class StoredRun:
             entry = m.LogEntry("", 0, 0, join, False, component, rank)
             state.apply(entry, Blob.of(MemoryBudget(0), body), spec)
         for member in state.members[component].values():
-            member.closed = member.has_closed and not olds[0].standing.offered  # Of 0.5.0.
+            # An old carryover's cursors do not say which reads were finished.
+            member.closed = member.has_closed and not olds[0].standing.offered
         self.states_of_carryovers[component] = state
         return state.members[component]
 
