@@ -3,6 +3,7 @@
 import pytest
 
 from gridlink import ConfigError, UsageError
+from gridlink.launch import local
 from gridlink.launch.rewind import rewind
 from tests.runs import test_edits, test_retiming
 from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, model, put, read, table
@@ -135,7 +136,15 @@ def test_a_detached_rank_stands_in_the_way_of_no_edit(story):
     edit(run, models + model("other", reads={"ocean": {}}))
     for rank, cells in halves:
         put(run.link("ocean", rank, cells=cells), 110, 120, cells=cells)
-    run.link("air", 1, cells=NORTH)
+    with pytest.raises(ConfigError, match="kept only for their own cells"):
+        run.link("air", cells=NORTH)
+    for rank, cells in halves:
+        run.link("air", rank, cells=cells).close()
+    run.down()
+    with pytest.raises(ConfigError, match="were not kept for that read"):
+        local.up(run.spec, run.folder, redecompose=True)
+    for rank, cells in halves:
+        run.up().link("ocean", rank, cells=cells)
     check(run.link("air", cells=SOUTH).get("ocean", 120), 105, SOUTH)
 
 

@@ -78,13 +78,16 @@ def carry_over_component(
             common.feeds[key] = _retimed(feeds[key], wired[key], retiming.origins[key], common.next)
     cells = last_ranks(stored_run, component) if members else {}
     grids = cells[0].grids if cells else {}
+    inputs = (level.inputs[key] for key in feeds if level.inputs[key].consumer == component)
+    uneven = [each.name for each in inputs if level.pins_cells(each, feeds[each.key].whole_from)]
+    own = {r: OwnCursors(each.registration.digest, {}) for r, each in members.items() if uneven}
     return ComponentCarryover(
         standing,
         streams,
         {grid: share.digest for grid, share in grids.items()},
         {grid: _owners(cells, grid) for grid in grids},
-        _own_cursors(level, component, standing, members),
-        uneven=[name for name in standing.cursors if f"{component}.{name}" in level.ahead],
+        own | _own_cursors(level, component, standing, members),
+        uneven=uneven,
         components=before,
         files=files,
         furthest=furthest,
@@ -183,8 +186,6 @@ def _own_cursors(
     own: dict[int, OwnCursors] = {}
     begins_to_put = level.run.components[component].outputs and not level.puts.get(component)
     for name in () if begins_to_put else standing.cursors:
-        for rank in members if f"{component}.{name}" in level.ahead else ():
-            own.setdefault(rank, OwnCursors(members[rank].registration.digest, {}))
         for rank, position in level.idle.get(f"{component}.{name}", {}).items():
             own.setdefault(rank, OwnCursors(members[rank].registration.digest, {}))
             cursor = members[rank].cursors[name]

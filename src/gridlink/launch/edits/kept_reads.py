@@ -43,6 +43,8 @@ def kept_feed(level: Level, old: Coupling, new: Coupling, reweighted: bool) -> K
         raise uneven(
             f'only some ranks of {old.consumer} are done with "{old.name}" at t={reads.unfinished}'
         )
+    if level.moves(old.consumer) and level.pins_cells(old, whole_from):
+        _require(level, old, whole_from)
     if reweighted and floor < whole_from:
         is_harmless = reads.unfinished < whole_from and _has_its_cells(level, old, new, whole)
         floor = floor if is_harmless else _require(level, old, whole_from)

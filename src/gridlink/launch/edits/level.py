@@ -15,6 +15,7 @@ from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.cuts import cannot_go_back, own_program
 from gridlink.config.edits.earlier_fields import Reads
 from gridlink.config.edits.effects import keeps_its_reads
+from gridlink.config.edits.history import first_initial_read
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import map_digests
@@ -78,7 +79,7 @@ class Level:
 
     def needs(self, coupling: Coupling) -> Needs:
         if coupling.key not in self._needs:
-            gone = () if self._moves(coupling.consumer) else self._gone(coupling)
+            gone = () if self.moves(coupling.consumer) else self._gone(coupling)
             found = needs_of(self.stored_run, coupling).items()
             self._needs[coupling.key] = {rank: own for rank, own in found if rank not in gone}
         return self._needs[coupling.key]
@@ -91,11 +92,16 @@ class Level:
         view = self._view
         return view.components[name].timeless or own_program(view.specs[name]) == "stand-in"
 
+    def pins_cells(self, coupling: Coupling, whole_from: int) -> bool:
+        """Whether its reads are kept only for ranks with the cells that they have now."""
+        lacks_cells = whole_from > self.reads[coupling.key].unfinished
+        return coupling.key in self.ahead or (lacks_cells and bool(self._gone(coupling)))
+
     def _gone(self, coupling: Coupling) -> Collection[int]:
         """The consumer's ranks that have detached, and are owed nothing."""
         return () if coupling.has_ended else self._view.components[coupling.consumer].detached_ranks
 
-    def _moves(self, name: str) -> bool:
+    def moves(self, name: str) -> bool:
         """Whether its ranks may take each other's cells."""
         ranks = len(self.stored_run.ranks(name))
         return not self._same_cells or ranks != self.run.components[name].ranks
@@ -104,7 +110,7 @@ class Level:
         """Whether a read that only some ranks have made will mean the same to the rest."""
         name, spec, stored = old.consumer, self.run.components[old.consumer], self._view.spec
         is_model = spec.outputs or spec.checkpoint_every or old.checkpoint_every
-        if is_model or old.input.read_every or self._moves(name) or not self._same_masks:
+        if is_model or old.input.read_every or self.moves(name) or not self._same_masks:
             return False
         is_remapped = old.key in map_digests.rewritten(self.run, self.stored_run.folder)
         if is_remapped or goes_by_one(self.stored_run, old):
@@ -166,7 +172,7 @@ class Level:
             return
         own = self._positions(coupling, ranks)
         sourced = own.keys() if len({*own.values()}) == 1 else own.keys() & self.needs(coupling)
-        moves = self._moves(consumer)
+        moves = self.moves(consumer)
         if consumer in self.archivers and moves:  # Even a rank over land has a share of each file.
             sourced = own.keys()
         slowest = min((own[rank][1] for rank in sourced), default=0)
@@ -270,7 +276,8 @@ class Level:
         # An old shard has no note of these reads, and an edit may have added the file.
         has_begun = any(each.time for each in members)
         if whole.input.initial and unread == whole.first and (early or not has_begun):
-            return next((t for t in whole.initial_reads if t >= early), unread)
+            start = max(early, first_initial_read(whole))
+            return next((t for t in whole.initial_reads if t >= start), unread)
         return unread
 
     def _time(self) -> int:
