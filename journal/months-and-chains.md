@@ -76,5 +76,5 @@ it held, of which history, and with what weight. They found no wrong value, but 
 | After `--remask`, repeating the put that was made ahead ended the job with `ReplayMismatch` | Only a rewind let it differ |
 | Daily reads between monthly puts could have no lag, which a two-way coupling needs | A needless refusal: the brokers' reads of such an input are monthly |
 
-One case stays. If a consumer without checkpoints reads a retimed sum, and the edit is then undone, its next window may
-share puts with that one, as `frame.window` shows. A total cannot be taken apart, and the other choice is a gap.
+One case stayed, and was [fixed later](bugs/k63-sum-counted-twice-after-an-undo.md): a retimed sum that was read before its
+edit was undone.

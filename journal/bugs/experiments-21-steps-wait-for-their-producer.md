@@ -27,5 +27,5 @@ merges, and was not built. What was mended is the error: it now says that the ed
 
 **Cost.** None.
 
-**Test.** `test_saved_steps_are_read_without_their_producer` in tests/runs/test_files_of_an_edit.py, which is expected to fail.
-The test before it has the error, and follows its advice.
+**Test.** `test_saved_steps_are_read_without_their_producer` in tests/known_issues/test_steps_after_an_edit.py, which is expected to fail.
+tests/runs/test_files_of_an_edit.py has the error, and follows its advice.

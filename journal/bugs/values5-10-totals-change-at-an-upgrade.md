@@ -8,9 +8,5 @@
 
 **Cause.** The fix of `values4/02` no longer divides by CDO's source areas, which leave out masked targets.
 
-**Fix.** Such an input now warns at its ranks, and says how to keep the water. The values are a new run's. Keeping the old
-plan would keep `values4/02`, where a rim got up to 100 times its due.
-
-**Cost.** The warning comes in each later job, and also where no target is masked.
-
-**Test.** `test_totals_through_a_map_of_cdo_do_not_change_in_silence`.
+**Fix.** At first it was only a warning, since the old plan keeps `values4/02`, where a rim got up to 100 times its due.
+The input now [keeps that plan](k69-upgrade-loses-totals.md), and that entry has the cost and the test.
