@@ -141,7 +141,7 @@ def test_a_detached_rank_stands_in_the_way_of_no_edit(story):
     for rank, cells in halves:
         run.link("air", rank, cells=cells).close()
     run.down()
-    with pytest.raises(ConfigError, match="were not kept for that read"):
+    with pytest.raises(ConfigError, match="cannot change its ranks or cells"):
         local.up(run.spec, run.folder, redecompose=True)
     for rank, cells in halves:
         run.up().link("ocean", rank, cells=cells)
