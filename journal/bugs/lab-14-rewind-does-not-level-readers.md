@@ -9,7 +9,8 @@ rewind, which changed nothing.
 
 **Cause.** Every input had to be level, and a rewind moves only the ranks that are past the cut.
 
-**Fix.** If the edit leaves that input, its ranks and their masks alone, apart from adding or removing fields, each rank
+**Fix.** After a rewind, or for a branch, they may stay apart.
+If the edit leaves that input, its ranks and their masks alone, apart from adding or removing fields, each rank
 keeps its own place. A join with other cells is then refused. Any other edit says when a rewind helps, and what to do if not.
 
 **Cost.** None.

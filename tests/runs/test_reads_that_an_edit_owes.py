@@ -2,6 +2,7 @@
 
 import pytest
 
+import gridlink
 from gridlink import ConfigError, UsageError
 from gridlink.launch import local
 from gridlink.launch.rewind import rewind
@@ -92,7 +93,8 @@ def test_an_edit_that_is_undone_gives_no_finished_read_again(story, edits):
     assert puts_in_reads(run.link("air"), 70) == [(60, False), (70, False)]
 
 
-def test_the_initial_file_answers_no_read_in_mid_run(story, tmp_path):
+def test_the_initial_file_answers_no_read_in_mid_run(story, tmp_path, monkeypatch):
+    monkeypatch.setenv("GRIDLINK_RECORD", str(tmp_path / "recording"))
     input = {"lag": 20, "initial": str(initial_file(tmp_path, [-99]))}
     run = story(text(**input))
     for end in 60, 120:
@@ -108,6 +110,11 @@ def test_the_initial_file_answers_no_read_in_mid_run(story, tmp_path):
     assert not air.due("ocean", 70)
     with pytest.raises(UsageError):
         air.get("ocean", 70)
+    monkeypatch.delenv("GRIDLINK_RECORD")
+    monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path / "recording"))
+    with gridlink.join("air", rank=0, grid=globe(2, 2)) as replay:
+        assert all(replay.due("ocean", t) for t in range(0, 80, 10))
+        assert (replay.get("ocean", 70)["x"] > 50).all()
 
 
 def test_a_saved_mean_that_no_new_put_ends_must_be_whole_new_periods_too(story):
@@ -205,6 +212,8 @@ def test_readers_that_stopped_apart_each_go_on_from_their_own_read(story, oceans
     for rank, cells, unread in halves:
         read(airs[rank], *range(0, unread, 10), cells=cells)
         airs[rank].close()
+    run.down()
+    rewind(run.folder, 60)
     with pytest.raises(ConfigError, match="a rewind helps only if"):
         edit(run, models(normalize="cell"))
     edit(run, models() + model("other", reads={"ocean": {"max_behind": 30}}))

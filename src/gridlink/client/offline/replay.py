@@ -227,6 +227,15 @@ class ReplayLink(Link):
     def closed_at(self, input: str) -> int:
         return 0
 
+    def due(self, name: str, t: Any) -> bool:
+        """It may begin before an edit, in whose run the reads of `initial` were over."""
+        if super().due(name, t):
+            return True
+        coupling, time = self.couplings.get(name), model_time(self.run, t)
+        if not (coupling and coupling.input.initial):
+            return False
+        return self.run.begin <= time < coupling.first and time % coupling.input.every == 0
+
     def next_time(self, name: str) -> int:
         if name in self._next:
             return self._next[name]

@@ -2,7 +2,7 @@
 
 There each output's ranks are at one step, each input's are at one read, and no model has anything
 to replay. Ranks that nobody reads, or that have no sources, may be anywhere. So may
-those of a mere reader, in an input that the edit leaves alone.
+those of a mere reader that a rewind has left apart, in an input that the edit leaves alone.
 """
 
 from collections.abc import Collection, Iterable
@@ -176,7 +176,9 @@ class Level:
         if consumer in self.archivers and moves:  # Even a rank over land has a share of each file.
             sourced = own.keys()
         slowest = min((own[rank][1] for rank in sourced), default=0)
-        if (ahead := {r for r in sourced if own[r][1] > slowest}) and self._stays(coupling):
+        ahead, rewinds = {r for r in sourced if own[r][1] > slowest}, self._view.run.rewinds
+        is_before_cut = rewinds and slowest < coupling.first_after(rewinds[-1])
+        if ahead and is_before_cut and self._stays(coupling):
             self.ahead[key], sourced = ahead, sourced - ahead
         kept, unread, reaches = zip(*(own[rank] for rank in sourced or own), strict=True)
         # If one may be further on than its cursor says, so may all.
