@@ -15,4 +15,7 @@ take it, or later puts would be added to it, the edit is refused.
 
 **Cost.** Some edits after a consumer's crash now wait for one more job.
 
-**Test.** The first three of tests/runs/test_reads_that_an_edit_owes.py.
+**Test.** The first four of tests/runs/test_reads_that_an_edit_owes.py.
+
+**What failed.** In 4 of 60 random chains of edits, crashes and rewinds, the first fix gave such a read once more after it
+had been finished. Its earlier cursor was already past it, and so was not moved.

@@ -48,6 +48,20 @@ def test_the_read_on_which_a_consumer_died_comes_again_under_other_times(story, 
     assert puts_in_reads(run.link("air"), 60) == [(30, True), (40, False), (50, False), (60, False)]
 
 
+def test_once_that_read_is_finished_no_rewind_brings_it_back(story):
+    put_until(run := story(text(lag=10)), 60)
+    puts_in_reads(air := run.link("air"), 50)
+    air.abort()
+    edit(run, text())
+    put_until(run, 120)
+    with run.link("air") as air:
+        assert puts_in_reads(air, 60) == [(50, True), (60, False)]
+    run.down()
+    rewind(run.folder, 60)
+    put_until(run.up(), 120)
+    assert puts_in_reads(run.link("air"), 60) == [(60, False)]
+
+
 def test_no_later_put_is_added_to_a_sum_that_may_have_been_got(story):
     put_until(run := story(text(reduce="sum", every=60, lag=10)), 60)
     (air := run.link("air")).get("ocean", 60)
@@ -94,12 +108,13 @@ def test_an_edit_that_is_undone_gives_no_finished_read_again(story, edits):
 
 
 def test_the_initial_file_answers_no_read_in_mid_run(story, tmp_path, monkeypatch):
-    monkeypatch.setenv("GRIDLINK_RECORD", str(tmp_path / "recording"))
     input = {"lag": 20, "initial": str(initial_file(tmp_path, [-99]))}
     run = story(text(**input))
     for end in 60, 120:
         put_until(run, end)
+        monkeypatch.setenv("GRIDLINK_RECORD", str(tmp_path / "recording"))
         with run.link("air", grid=globe(2, 2)) as air:
+            monkeypatch.delenv("GRIDLINK_RECORD")
             while (t := air.next_time("ocean")) < end + 20:
                 assert (air.get("ocean", t)["x"] == -99).all() == (t < 20)
         if end == 60:
@@ -110,7 +125,6 @@ def test_the_initial_file_answers_no_read_in_mid_run(story, tmp_path, monkeypatc
     assert not air.due("ocean", 70)
     with pytest.raises(UsageError):
         air.get("ocean", 70)
-    monkeypatch.delenv("GRIDLINK_RECORD")
     monkeypatch.setenv("GRIDLINK_REPLAY", str(tmp_path / "recording"))
     with gridlink.join("air", rank=0, grid=globe(2, 2)) as replay:
         assert all(replay.due("ocean", t) for t in range(0, 80, 10))

@@ -47,7 +47,9 @@ def pass_back(
     done, unread, offered = map(as_before, reads)
     for member in earlier:
         member.end_job()
-        (cursor := member.cursors[old.name]).skip_to(done)
+        cursor = member.cursors[old.name]
+        if unfinished(member, old.name) < done:
+            cursor.keep_from(done)
         if unread > done:
             cursor.passed(done + every, notes=False)
             cursor.returned(done + every)
