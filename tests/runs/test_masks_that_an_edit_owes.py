@@ -76,6 +76,26 @@ def test_a_map_for_the_new_coast_alone_is_refused_while_that_step_is_unread(mapp
     each_put_has_its_own_coast(mapped)
 
 
+def test_a_new_map_may_leave_out_the_cells_that_the_old_one_did(story, tmp_path):
+    def write_southern(shift):
+        write_map(tmp_path / "map.nc", shift)
+        with netCDF4.Dataset(tmp_path / "map.nc", "a") as file:
+            file["col"][:] = (file["col"][:] - 1) % SOUTH.size + 1
+            file.map_method = "weighted sum"
+
+    write_southern(0)
+    run = story(pair(CUTS, CUTS, lag=10, weights=str(tmp_path / "map.nc")))
+    with run.link("ocean") as ocean, run.link("air") as air:
+        put(ocean, 0, 10)
+        air.get("ocean", 10)
+        ocean.checkpoint(20), air.checkpoint(20)
+    run.down()
+    write_southern(1)
+    remask(run)
+    run.link("ocean", grid=globe(6, 4, COAST))
+    check(run.link("air").get("ocean", 20), 10, np.roll(INDEX, 1) % SOUTH.size)
+
+
 def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(story):
     def job(start, end):
         with run.link("air") as air:

@@ -172,12 +172,23 @@ def refuse_narrower_map(level: Level, old: Coupling, new: Coupling, remasks: boo
         wet = CellIndex(grid, ranks, old.key, seam).answer(Query()).cells
         if not remasks:
             wet = wet.take(~np.isin(wet.index, CellIndex(grid, ranks).answer(Query()).cells.index))
-        if len(wet) and mapfile.masks_any_source(new.input.weights, wet):
+        is_narrow = len(wet) and mapfile.masks_any_source(new.input.weights, wet)
+        if is_narrow and (seam or _drops_sources(level, old, new)):
             raise ConfigError(
                 f"the new map of {new.key} leaves out cells that {old.producer} has put for the "
                 f"read at t={read}. Make the map with the cells of both masks, or give the edited "
                 "input a new name."
             )
+
+
+def _drops_sources(level: Level, old: Coupling, new: Coupling) -> bool:
+    """The old map may have left out the same cells, as one to a region does."""
+    stored_run = level.stored_run
+    if not (stored := stored_run.plans(old).values()):
+        return True
+    sources, targets = (last_ranks(stored_run, name) for name in (old.producer, old.consumer))
+    plans = planned(stored_run, new, sources, [targets])
+    return reads_other_cells(plans, map(stored_run.schedule, stored))
 
 
 def may_reopen(level: Level, new: Coupling) -> bool:
