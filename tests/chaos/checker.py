@@ -62,7 +62,7 @@ class History:
         ranks = self.of(producer)
         so_far = ([x for x in lives if x.birth.power_cuts <= power_cuts] for lives in ranks)
         authors = [self.author(lives, step) for lives in so_far]
-        return np.array([life.birth.variant if life else -1 for life in authors])
+        return np.array([life.variant_at(step) if life else -1 for life in authors])
 
     def first_made(self, consumer, name, rank, layout):
         """By step, the first moment at which a read can have been made.
@@ -297,37 +297,29 @@ def a_replaced_life_reads_nothing(history):
 def replays_are_told_apart(history):
     """ReplayMismatch is raised exactly when the valid values differ from the saved ones.
 
-    It may also be raised when they differ from a put that a power cut took.
+    A put that differs from one that a power cut took is refused, and must be if that had returned.
     """
     for name in history.producers():
         exact = history.workload.components[name].replay == "exact"
         for lives in history.of(name):
+            tried, first = {}, {}
             for count, life in enumerate(lives, 1):
                 for call in life.made("put"):
+                    step, variant, cuts = call.step, life.variant_of(call), life.birth.power_cuts
+                    if call.refused:
+                        lost = {each for before, each in tried.get(step, ()) if before < cuts}
+                        if not (exact and lost - {variant}) or first.get(step) == variant:
+                            yield f"{life}: the put at {step} was refused for no reason"
+                        continue
+                    tried.setdefault(step, set()).add((cuts, variant))
                     if call.returned or call.error == "ReplayMismatch":
-                        author = history.author(lives[:count], call.step)
-                        differs = author is None or author.birth.variant != life.birth.variant
-                        may = exact and call.error
-                        may = may and _lost_another(history, lives[:count], author, call.step)
-                        if bool(call.error) != (exact and differs) and not may:
+                        author = history.author(lives[:count], step)
+                        differs = author is None or author.variant_at(step) != variant
+                        if bool(call.error) != (exact and differs):
                             outcome = call.error or "no error"
-                            yield f"{life}: the put at {call.step} gave {outcome}, after {author}"
-
-
-def _lost_another(history, lives, author, step):
-    """Whether the last of these lives differs from a lost put, and none has gone past those."""
-    life, cuts = lives[-1], author.birth.power_cuts if author else 0
-    before = [each for each in lives if each.birth.power_cuts < cuts]
-    last = max((call.step for each in before for call in each.made("put")), default=-1)
-    since = (each for each in lives[:-1] if each.birth.power_cuts == life.birth.power_cuts)
-    if any(call.returned and call.step > last for each in since for call in each.made("put")):
-        return False
-    return any(
-        history.author(before[:count], step) is earlier
-        and earlier.birth.variant != life.birth.variant
-        and any(call.step == step for call in earlier.made("put"))
-        for count, earlier in enumerate(before, 1)
-    )
+                            yield f"{life}: the put at {step} gave {outcome}, after {author}"
+                    if exact and call.returned and first.setdefault(step, variant) != variant:
+                        yield f"{life}: the put at {step} has given the step a second version"
 
 
 def puts_wait_for_slow_consumers(history):

@@ -194,6 +194,11 @@ SPOILERS = {
             setattr(s.ocean[1].birth, "power_cuts", 1),
             fail(s.ocean[1].calls[2], "ReplayMismatch"),
         ),
+        "a lost put is saved with other values": lambda s: (
+            setattr(s.ocean[1].birth, "power_cuts", 1),
+            setattr(s.join, "next", {OUTPUT: 4}),
+            fail(s.replay, ""),
+        ),
         "a lost put is refused though it is the same": lambda s: (
             setattr(s.ocean[1].birth, "power_cuts", 1),
             setattr(s.ocean[1].birth, "variant", 0),
