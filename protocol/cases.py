@@ -41,6 +41,7 @@ CASES = [
     Case("mark", "mark_one_bad_disk", "BAD_DISKS=1 MARKS_LAG=true"),
     Case("roll", "roll", "FLAW=none"),
     Case("seats", "seats", "FLAW=none"),
+    Case("third", "third", "FLAW=none"),
     Case("close", "close", "QUESTIONS=3"),
     Case("detach", "detach", "GUEST=false"),
     Case("detach", "detach_and_restart", "CHECKPOINTS=true STEPS=2"),
@@ -205,6 +206,9 @@ CASES = [
     flaw("seats", "vote_at_once", "lacks a committed write"),
     flaw("seats", "learn_from_one", "lacks a committed write"),
     flaw("seats", "keep_old_disk", "lacks a committed write"),
+    flaw("third", "all_start_at_once", "lacks a committed write"),
+    flaw("third", "third_after_the_others_run", "lacks a committed write"),
+    flaw("third", "third_is_erased", "leaves no quorum"),
     # Rule 18, and its limit
     flaw("trace", "far_alone", TWO_VERSIONS, "BAD_DISKS=1"),
     flaw("trace", "stop_waiting", TWO_VERSIONS, "BAD_DISKS=1"),

@@ -64,22 +64,24 @@ def test_ranks_that_have_lived_on_go_on_with_their_puts(start_run):
     seeded, links, air = begun(start_run)
     seeded.kill(0, 1, 2, emptied=True)
     seeded.start(0, 1, 2)
-    recover(seeded, options=())
+    recover(seeded)
     advance(links, 30, checkpoint=40)
     read(air, 10, 20, 30)
     assert [link.restart_time for link in ocean(seeded)] == [40, 40]
 
 
-def test_disks_whose_brokers_outlived_the_seeds_need_no_option(start_run):
+def test_brokers_that_outlived_the_seeds_may_have_been_cut_off_so_recover_asks(start_run):
     seeded, links, air = begun(start_run)
     wait_until(lambda: all(kept(seeded, i).components["ocean"].checkpoint for i in (3, 4)))
     seeded.kill(0, 1, 2, emptied=True)
-    wait_until(lambda: all(kept(seeded, i).outlived for i in (3, 4)))
+    seeded.start(0, 1, 2)
+    refused = cli("recover", "--dir", seeded.folder(4))
+    assert refused.returncode and "restart ocean at t=20" in refused.stderr, refused
     seeded.kill(3, 4)
     for link in (*links, air):
         link.abort()
     seeded.start(*range(5))
-    assert "checkpoints: ocean at t=20." in recover(seeded, options=())
+    assert "checkpoints: ocean at t=20." in recover(seeded)
     assert [link.restart_time for link in ocean(seeded)] == [20, 20]
 
 

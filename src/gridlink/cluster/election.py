@@ -18,8 +18,8 @@ from typing import Any
 import msgspec
 
 from gridlink.cluster.coordinator import Coordinator
-from gridlink.cluster.store.interface import Store
-from gridlink.cluster.write_batcher import LEADER, WriteBatcher
+from gridlink.cluster.store.interface import LEADER, PULSE_KEY, Store
+from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from gridlink.wire.env import Env, Peer, Timer
@@ -37,7 +37,6 @@ _STORE_CHECK = 10.0
 PATIENCE = 1.2
 _PATIENCE_A_BROKER = 0.0025
 _YOUNG = 30.0
-_PULSE_KEY = "pulse"
 
 
 class Candidate:
@@ -144,7 +143,7 @@ class Candidate:
             self._busy, pulse = True, self._pulse(self._term, ballot)
             self._env.work(
                 "store",
-                lambda: store.swap(LEADER, ballot, {_PULSE_KEY: pulse}),
+                lambda: store.swap(LEADER, ballot, {PULSE_KEY: pulse}),
                 lambda kept: self._kept(kept, pulse),
                 self._idle,
             )
@@ -152,7 +151,7 @@ class Candidate:
             self._alarm.set(rest)
         else:
             self._busy = True
-            self._env.work("store", lambda: store.get(_PULSE_KEY), self._observe, self._idle)
+            self._env.work("store", lambda: store.get(PULSE_KEY), self._observe, self._idle)
 
     def _is_heard(self, now: float) -> bool:
         """Whether the pulse need not go through the store."""
@@ -209,7 +208,7 @@ class Candidate:
             return self._idle()
         term = max(term, self._followed_term)
         ballot = msgspec.msgpack.encode((term + 1, self._card.name, self._card.life))
-        store, writes = self._store, {LEADER: ballot, _PULSE_KEY: self._pulse(term + 1, ballot)}
+        store, writes = self._store, {LEADER: ballot, PULSE_KEY: self._pulse(term + 1, ballot)}
 
         def stand() -> dict[str, bytes] | None:
             return store.read_all() if store.swap(LEADER, standing, writes) else None

@@ -353,6 +353,12 @@ class Membership:
         left = [self.known[holder.name].card for holder in others if self.fit(holder)]
         if len(left) < 2:
             return f"Without {name}, fewer than two brokers would be left. Add one first."
+        is_listed = [c.voter and c.voter.seed is not None for c in (self.known[name].card, *left)]
+        if is_listed[0] and not any(is_listed[1:]):
+            return (
+                f"{name} is the last of the seeds, by which brokers find the run. First start "
+                "another at its address in --seeds."
+            )
         # A seed whose etcd member has no vote cannot keep the quorum.
         seeds = [c for c in left if c.seed and self.by_name[c.name].health.votes is not False]
         if self.known[name].card.seed and len(seeds) < 2:

@@ -111,7 +111,11 @@ class Stopping:
         due = brokers.by_name.values() if brokers.ticks < self._last_chance else sound
         if self.over or awaited or self._returning() or not all(broker.stored for broker in due):
             return
-        self.over, run = True, self._view.run
+        run = self._view.run
+        is_early = brokers.ticks - self._began < _VOTE_TICKS and run.saved_in != run.generation
+        if self._voteless() and is_early:
+            return
+        self.over = True
         unsaved: list[str] = []
         unseen: list[str] = []
         single = []
@@ -205,8 +209,9 @@ class Stopping:
 
     def _voteless(self) -> list[str]:
         live = self._brokers.live()
-        self._voters |= {b.holder.life for b in live if b.health.votes is not False}
-        return [b.holder.name for b in live if b.holder.life not in self._voters]
+        self._voters |= {b.holder.life for b in live if b.health.votes}
+        seated = (b.holder for b in live if b.health.votes is not None)
+        return [holder.name for holder in seated if holder.life not in self._voters]
 
     def _waited(self, placement: Placement) -> int:
         """A stuck disk shows only some time after a write begins, and each stage may begin one."""

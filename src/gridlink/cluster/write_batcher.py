@@ -5,12 +5,10 @@ from typing import Any
 
 import msgspec
 
-from gridlink.cluster.store.interface import MAX_WRITES, Store
+from gridlink.cluster.store.interface import IN_DOUBT, MAX_WRITES, REPLACING, Store
+from gridlink.cluster.store.interface import LEADER as LEADER
 from gridlink.wire.env import Env, Timer, gathering_time
 
-LEADER = "leader"
-REPLACING = "replacing"
-"""Exists once all the records have been replaced, and is not empty until that is complete."""
 _RETRY = 0.1
 
 
@@ -26,6 +24,8 @@ class WriteBatcher:
         self._env, self._store, self._ballot = env, store, ballot
         self._deposed: Callable[[], None] | None = deposed
         self.committed = {REPLACING: values[REPLACING]} if values.get(REPLACING) else values
+        self.doubted = values if values.get(REPLACING) == IN_DOUBT else {}
+        """Records that count only once they have been merged with the brokers' copies."""
         self.publish: Callable[[dict[str, bytes]], None] = lambda _: None
         self.pace = 0.0
         """How long writes are collected, since each batch costs a message to every broker."""

@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gridlink.wire.identity import Identity
 from gridlink.wire.status import SEEDS
 
 
@@ -24,7 +25,8 @@ class Voter(Struct, frozen=True):
     """The broker's. It is empty until that has been heard of in this job."""
     port: int = 0
     """The member's."""
-    started: float = 0.0
+    life: int = 0
+    """Counts its broker's starts."""
 
 
 class Seating(Struct, frozen=True):
@@ -43,11 +45,23 @@ class Seating(Struct, frozen=True):
         disks = (voter.disk if voter else "seed" for voter in self.voters)
         return f" {self.number} {' '.join(disks)}" if self.number else ""
 
+    @property
+    def order(self) -> tuple[int, str]:
+        return self.number, self.key
+
     def seat_of(self, voter: Voter) -> int | None:
-        for seat, seated in enumerate(self.voters):
-            if seated.disk == voter.disk if seated else voter.seed == seat:
-                return seat
-        return None
+        disks = [each and each.disk for each in self.voters]
+        if voter.disk in disks:
+            return disks.index(voter.disk)
+        return voter.seed if voter.seed is not None and not disks[voter.seed] else None
+
+    def names(self, voter: Voter) -> bool:
+        return any(each and each.disk == voter.disk for each in self.voters)
+
+    def tenure(self, voter: Voter) -> tuple[int, int] | None:
+        """Its seat, and when it was given that. A member's disk lasts for one tenure."""
+        seat = self.seat_of(voter)
+        return None if seat is None else (seat, self.since[seat])
 
     def giving(self, seats: Mapping[int, Voter | None], run: str) -> "Seating":
         voters = tuple(seats.get(seat, old) for seat, old in enumerate(self.voters))
@@ -56,7 +70,7 @@ class Seating(Struct, frozen=True):
 
     def informed(self, news: Sequence[Voter | None]) -> "Seating":
         """With the latest address of each voter."""
-        known = sorted(filter(None, (*news, *self.voters)), key=lambda voter: voter.started)
+        known = sorted(filter(None, (*news, *self.voters)), key=lambda voter: voter.life)
         latest = {voter.disk: voter for voter in known}
         return replace(self, voters=tuple(each and latest[each.disk] for each in self.voters))
 
@@ -64,3 +78,20 @@ class Seating(Struct, frozen=True):
         """In the next job, or in a copy of the run, an address would be some other broker's."""
         voters = (each and Voter(each.disk, each.name, each.seed) for each in self.voters)
         return replace(self, voters=tuple(voters))
+
+
+class Rumour(Struct, frozen=True):
+    seating: Seating
+    run: Identity
+    """That of the last broker to pass it on whose disk has one."""
+    origin: str
+    """The data folder that it came from, in a user's words."""
+
+
+class Attendee(Struct, frozen=True):
+    """A running broker, as others know it without a coordinator."""
+
+    voter: Voter
+    identity: Identity
+    has_records: bool
+    """Whether it has a seat, and a member's disk."""

@@ -14,7 +14,6 @@ from gridlink.cluster import membership
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer, Timer
 from gridlink.wire.folder import BrokerInfo
-from gridlink.wire.seating import Seating
 
 _DIALS_A_TICK = 100
 """By all the brokers together, to a seed that is not up. Refusing more would delay its start."""
@@ -36,11 +35,11 @@ class CoordinatorClient:
         context: Context,
         card: BrokerInfo,
         enlistment: Callable[[], m.RegisterBroker],
-        seating: Callable[[], Seating],
+        seated: Callable[[], m.Seated | None],
     ) -> None:
         self._context, self._card, self._enlistment = context, card, enlistment
         self._seeds: dict[str, Peer] = {}
-        self._rest, self._seating = 0, seating
+        self._rest, self._seated = 0, seated
         self.term = 0
         self._tickets = count(1)
         self._relayed: dict[int, tuple[Peer, int, m.Request]] = {}
@@ -72,8 +71,11 @@ class CoordinatorClient:
     def reseated(self, card: BrokerInfo) -> None:
         """There is news of the voters. `card` says whether this broker is one now."""
         has_changed, self._card, self._alone = card is not self._card, card, 0
-        for peer in self._seeds.values() if has_changed else ():
-            self._greet(peer)
+        for peer in self._seeds.values():
+            if has_changed:
+                self._greet(peer)
+            elif seated := self._seated():
+                peer.send(seated)
         for address in self._context.env.seeds():
             self._seek(address)
 
@@ -92,8 +94,8 @@ class CoordinatorClient:
     def _greet(self, peer: Peer) -> None:
         card = self._card
         probe_every = 0 if card.seed else self._brokers() // _PROBES_A_SECOND
-        if (seating := self._seating()).number:
-            peer.send(m.Seated(seating))
+        if seated := self._seated():
+            peer.send(seated)
         alone = self._alone > 0 and len(self._seeds) == 1
         peer.send(m.FindLeader(card.seed, card.life, probe_every, alone))
         if probe_every:

@@ -6,7 +6,7 @@ Nothing waits for it. What it may lack after a crash, the shards' own logs tell.
 import logging
 import threading
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 
@@ -19,6 +19,7 @@ from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.util.durable import write_whole
 from gridlink.wire import messages as m
 from gridlink.wire.env import Env, Timer
+from gridlink.wire.records import DiskState
 
 log = logging.getLogger(__name__)
 
@@ -31,6 +32,18 @@ States = Iterable[tuple[str, ShardState | None]]
 """With the shards' names."""
 
 
+def taken_checkpoints(states: States, disks: Mapping[str, DiskState]) -> m.TakenCheckpoints:
+    taken = [
+        (component, time, state.checkpoint_lives(component, time))
+        for shard, state in states
+        if state and shard in disks
+        for component, members in state.members.items()
+        for time in {time for member in members.values() for time in member.incomplete}
+        if time <= disks[shard].checkpoints.get(component, 0)
+    ]
+    return m.TakenCheckpoints(taken)
+
+
 class RecordsFile:
     def __init__(self, env: Env, disk: OwnDisk) -> None:
         self._env, self._disk = env, disk
@@ -39,7 +52,6 @@ class RecordsFile:
             packed = (disk.path / FILE).read_bytes()
             self._kept = msgspec.msgpack.decode(zlib.decompress(packed), type=m.KeptRecords)
         self._written, self._busy, self._failed = self._kept, False, False
-        self._is_following = False
         self._turn = threading.Lock()
         self._timer = Timer(env, self._rested)
 
@@ -48,17 +60,10 @@ class RecordsFile:
             ranks = [each for each in self._ranks(states) if each[0] in view.spec.components]
             parts = dict(view.components), dict(view.placements), view.encoded("footprint/")
             self._kept = m.KeptRecords(revision, view.run, *parts, ranks, dict(view.ended))
-            self._is_following = True
-            self._begin()
-
-    def lose_coordinator(self) -> None:
-        if self._is_following:
-            self._kept, self._is_following = replace(self._kept, outlived=True), False
             self._begin()
 
     def read(self, states: States) -> m.KeptRecords:
-        """For a coordinator with no records, which cannot be the one that it has followed."""
-        self.lose_coordinator()
+        """For a coordinator whose own records are lost, or in doubt."""
         return replace(self._kept, ranks=self._ranks(states))
 
     def flush(self) -> None:

@@ -11,6 +11,8 @@ from typing import Any
 from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.recovery.rebuilding import Rebuilding
+from gridlink.cluster.store.interface import REPLACING
+from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 from gridlink.wire.folder import BrokerInfo
@@ -25,7 +27,7 @@ _REMEDY = (
 
 
 def _may_go_back(checkpoints: dict[str, int]) -> str:
-    names = sorted(checkpoints)
+    names = list(checkpoints)
     times = ", ".join(f"{name} at t={checkpoints[name]}" for name in names)
     return (
         f"{' and '.join(names)} may have gone on with the lost machines alone, and the disks that "
@@ -36,11 +38,12 @@ def _may_go_back(checkpoints: dict[str, int]) -> str:
 
 class RollCall:
     def __init__(
-        self, view: ClusterMetadata, brokers: Membership, apart: bool, half_rebuilt: bool
+        self, view: ClusterMetadata, brokers: Membership, apart: bool, records: WriteBatcher
     ) -> None:
         """Unless the machines are `apart`, their folder has shown every disk already."""
         self._view, self._brokers, self._apart = view, brokers, apart
-        self._half_rebuilt = half_rebuilt
+        self._half_rebuilt = bool(records.committed.get(REPLACING))
+        self._doubted = records.doubted
         self._machines = 0
         self._shares: set[int] = set()
         self._earlier: dict[str, BrokerInfo] = {}
@@ -48,6 +51,7 @@ class RollCall:
         """The brokers with an earlier run, until it is rebuilt or they are sent away."""
         self._asked: set[Peer] = set()
         self._runs: dict[str, Rebuilding] = {}
+        self._taken: dict[Peer, m.TakenCheckpoints] = {}
         self._stirred_at = 0
         for record in brokers.known.values():
             self.admitted(record.card)
@@ -58,9 +62,13 @@ class RollCall:
         return self._apart and not (self._view.run.identity.run or self._view.placements)
 
     @property
+    def awaits_recovery(self) -> bool:
+        return bool(self.waiting) or self._half_rebuilt
+
+    @property
     def is_open(self) -> bool:
         is_short = len(self._shares) < self._machines
-        return bool(self.waiting) or (is_short and not (self._view.placements or self._earlier))
+        return self.awaits_recovery or (is_short and not (self._view.placements or self._earlier))
 
     @property
     def has_found_a_new_run(self) -> bool:
@@ -88,10 +96,16 @@ class RollCall:
     def hear(self, peer: Peer, kept: m.KeptRecords) -> None:
         self._asked.discard(peer)
         if (run := kept.run.identity.run) and (enlist := self.waiting.get(peer)):
-            self._runs.setdefault(run, Rebuilding(self._view.spec)).add(kept, enlist.disks.values())
+            if run not in self._runs:
+                self._runs[run] = Rebuilding(self._view.spec, self._doubted)
+            self._runs[run].add(kept, enlist.disks.values(), self._taken.get(peer))
+
+    def hear_taken(self, peer: Peer, taken: m.TakenCheckpoints) -> None:
+        self._taken[peer] = taken
 
     def closed(self, peer: Peer) -> None:
         self.waiting.pop(peer, None)
+        self._taken.pop(peer, None)
         self._asked.discard(peer)
 
     def tick(self) -> None:
@@ -118,6 +132,12 @@ class RollCall:
         if absent := rebuilding.absent(cards):
             text = f"broker {absent[0]} has not come. Start it, if need be with an empty folder."
             return Failure("PeerStalled", text)
+        if not go_back and (absent := rebuilding.absent_others(cards)):
+            return Failure(
+                "PeerStalled",
+                f"broker {absent[0]} has not come, and may know of later steps. Start it, if need "
+                "be with an empty folder, or add --go-back.",
+            )
         if lost := rebuilding.lost(heard):
             text = f"no broker that has come has the saved steps of the ranks on {lost[0]}."
             return Failure("PeerStalled", f"{text} Put back the folder of one of their holders.")
@@ -126,8 +146,10 @@ class RollCall:
         return rebuilding.records(cards.values())
 
     def why_refuse(self) -> str:
+        if self._half_rebuilt:
+            return f"a recovery is under way, or was cut short. {_REMEDY}."
         if self._view.placements or not self._earlier:
-            return f"a recovery was cut short. {_REMEDY}." if self._half_rebuilt else ""
+            return ""
         card = next(iter(self._earlier.values()))
         return (
             f"the seeds know of no saved step, but {card.data_dir} on {card.machine} has those of "
@@ -135,7 +157,7 @@ class RollCall:
         )
 
     def why_wait(self) -> str:
-        if self.waiting:
+        if self.awaits_recovery:
             return self.why_refuse().removesuffix(".")
         absent = next(index for index in range(self._machines) if index not in self._shares)
         return (

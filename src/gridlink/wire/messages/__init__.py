@@ -15,6 +15,7 @@ from gridlink.wire.messages.replication import *
 from gridlink.wire.messages.requests import *
 from gridlink.wire.messages.shards import *
 from gridlink.wire.messages.speed import *
+from gridlink.wire.messages.voters import *
 
 
 def kinds_of(kind: type[Message]) -> list[type[Message]]:

@@ -91,6 +91,21 @@ def is_dispensable(others: Sequence[Answer]) -> bool:
     return sum(other.trusted for other in others) == SEEDS - 1
 
 
+def is_cold(others: Sequence[Answer]) -> bool:
+    """Whether both have yet to serve, so that neither counts on what this member once had."""
+    return len(others) == SEEDS - 1 and not any(other.trusted for other in others)
+
+
+def may_follow(me: Answer, others: Sequence[Answer]) -> bool:
+    """Whether a member that has seen the others cold may now vote with the disk that it has.
+
+    Both have since made a write, and so have all that it may have forgotten: protocol/third.m.
+    Unlike a learner, it keeps the quorum if one of them is lost.
+    """
+    has_voted = bool(me.mark and me.mark.revision)
+    return has_voted and is_dispensable(others) and len(partners(me, others)) == SEEDS - 1
+
+
 def decide(me: Answer, others: Sequence[Answer], waited: float) -> Move:
     """What a stopped member does with no quorum, `waited` seconds after it first saw a partner."""
     everyone = len(others) == SEEDS - 1
@@ -101,7 +116,7 @@ def decide(me: Answer, others: Sequence[Answer], waited: float) -> Move:
         return Move.WAIT
     if waited >= PATIENCE:
         return Move.RESUME
-    # The two newest disks start. The third then finds a quorum, and is replaced like any other.
+    # The two newest disks start. The third waits until they have agreed: see `may_follow`.
     electing = all(other.running for other in others)
     newest = sorted([me, *candidates], key=_age)[:2]
     return Move.RESUME if everyone and not electing and me in newest else Move.WAIT

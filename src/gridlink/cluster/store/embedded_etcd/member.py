@@ -93,7 +93,7 @@ class EtcdMember:
         self._prepare_folder()
         urls = self._orders.urls()
         in_turn = [urls[at] for at in sorted(urls, key=lambda at: (at - index) % SEEDS)]
-        self._store = EtcdStore(in_turn, "gridlink", seed_login(self._folder))
+        self._store = EtcdStore(in_turn, supervisor.PREFIX, seed_login(self._folder))
         self.state = "starting"
         """What the member is doing, in words for an operator."""
         self._established = self._recovered = False

@@ -42,9 +42,10 @@ FOUNDING, REFUSAL = "disk/founding", "refusal"
 """Files that ask a member to go on from its disk alone, and that say why it will not."""
 
 
-def ask_to_found(folder: Path) -> None:
+def ask_to_found(folder: Path, may_lag: bool) -> None:
+    """`may_lag` says that the lost disks may have had writes which this one lacks."""
     (folder / REFUSAL).unlink(missing_ok=True)
-    (folder / FOUNDING).touch()
+    write_whole(folder / FOUNDING, b"may lag" if may_lag else b"")
 
 
 def erase(folder: Path) -> None:
@@ -55,6 +56,14 @@ def erase(folder: Path) -> None:
         disk.rename(rubbish)
         sync_folder(folder)
         shutil.rmtree(rubbish)
+
+
+def retire(folder: Path) -> None:
+    """Keep the disk of a tenure that has ended, in place of the one before."""
+    if (disk := folder / "disk").exists():
+        shutil.rmtree(folder / "former", ignore_errors=True)
+        disk.rename(folder / "former")
+        sync_folder(folder)
 
 
 def peer_url(index: int) -> str:
@@ -87,6 +96,9 @@ class EtcdProcess:
         if found.identity.run:
             return msgspec.structs.replace(answer, runs=(found.identity.run,))
         return msgspec.structs.replace(answer, copy_of=found.identity.lineage)
+
+    def may_lag(self) -> bool:
+        return bool((self._folder / FOUNDING).read_bytes())
 
     def end_founding(self, refusal: str = "") -> None:
         if refusal:
