@@ -6,8 +6,8 @@ A limit that is read once would miss models that allocate after their broker has
 what the blobs use plus what is free, by the tightest of the machine and its cgroups. Brokers of one folder share the free memory.
 Cached files count as free, or a model's output would force every step to disk.
 
-A spill lets slots and the heap be used again, but returns little to the kernel. So the budget stops growth, and does not make room
-for a model that grows later.
+A spill let slots and the heap be used again, but returned little to the kernel, and so made no room for a model that grows later.
+[Freed pages now go back](bugs/lines-05-read-steps-keep-their-pages.md).
 
 ## Under a real limit
 

@@ -11,7 +11,7 @@
 **Fix.** That call is made on a thread. The loop waits a tenth of a second for it, once, and then uses the last answer. So does the reading of
 the seeds' cards on one host. A timed refresh was rejected, since a disk that has just filled must show in the next report.
 
-**Left.** A broker still reads a shard's files on its loop when it begins from them. A hang just then makes it pass for dead.
+**Left.** A broker still read a shard's files on its loop when it began from them. [That is fixed too](k35-long-turns.md).
 
 **Cost.** Two idle threads in each broker, and a change of thread for each such call.
 

@@ -1,0 +1,16 @@
+# A full-size chaos run was called hung
+
+`K57`
+
+**Found by** the last check of 0.6.0, and explained by an independent tester (a model) of full-size and long runs.
+
+**How it showed.** `tests.chaos --halvard --hasty --failovers 1` gave no verdict twice, and then a false failure.
+
+**Cause.** The test's fault. Its last 336 steps take 140 s at that size, and it allowed 120 s. The checker then worked for minutes in
+silence.
+
+**Fix.** At the end, a hang is now 120 s in which the ranks make no step. The workload is the same. A line says that the check has begun.
+
+**Cost.** None.
+
+**Test.** The chaos runs themselves.
