@@ -12,6 +12,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Collection
 from contextlib import suppress
+from pathlib import Path
 
 import psutil
 from msgspec.structs import replace
@@ -322,24 +323,26 @@ def _relatives(brokers: Collection[psutil.Process]) -> list[psutil.Process]:
 
 def await_writers(folder: RunFolder, running: Callable[[], bool]) -> bool:
     """Wait for brokers to end, for as long as their disks take more. False if they have not."""
-    most, deadline, next_look = -1, time.monotonic() + STOP_TIMEOUT, time.monotonic() + 1
+    most = Counter[Path]()
+    deadline, next_look = time.monotonic() + STOP_TIMEOUT, time.monotonic() + 1
     while running():
         if (now := time.monotonic()) > next_look:
             next_look = now + 1
-            if (size := _stored_bytes(folder)) > most:
-                most, deadline = size, time.monotonic() + STOP_TIMEOUT
+            if (sizes := _stored_bytes(folder)) - most:
+                most, deadline = most | sizes, time.monotonic() + STOP_TIMEOUT
             elif now > deadline:
                 return False
         time.sleep(0.02)
     return True
 
 
-def _stored_bytes(folder: RunFolder) -> int:
-    size = 0
+def _stored_bytes(folder: RunFolder) -> Counter[Path]:
+    """For each copy of a shard, since one may remove old files while another is still writing."""
+    sizes = Counter[Path]()
     for file in folder.data_dir("").glob("*/*.shard"):
         with suppress(OSError):
-            size += file.stat().st_size
-    return size
+            sizes[file.with_suffix("").with_suffix("")] += file.stat().st_size
+    return sizes
 
 
 def _end(
