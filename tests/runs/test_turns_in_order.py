@@ -19,9 +19,12 @@ def test_a_thread_that_calls_again_at_once_goes_behind_those_that_wait(story, mo
     ocean, queued, wait = story(pair()).link("ocean"), set(), signals.wait
 
     def noting(function, *arguments):
+        """As on one core, no other thread runs until this one waits."""
         queued.add(get_ident())
+        wait_until(lambda: this in queued)
         return wait(function, *arguments)
 
+    this = get_ident()
     monkeypatch.setattr(signals, "wait", noting)
     with signals.held, Turn(ocean._turns, "get"):
         puts = []
