@@ -21,6 +21,11 @@ full disk that is tried again and again has none. `stalled` caps the whole wait.
 Ranks are not connected to the holders of an epoch that has yet to begin. Sending the news to every broker that follows the shard would be
 a million messages a second when a dense run of 1,000 machines resumes. So the brokers at which ranks wait ask the coordinator for it.
 
+## The cost
+
+None that shows on the usual path. `python -m benchmarks.exchange small --steps 1000` was run four times each, in turn, on 32 AMD EPYC cores. Its
+p50 was 5.6 ms (4.4 to 5.8) before, and 5.2 ms (4.7 to 6.1) with this change and those to polls, totals and lenders.
+
 ## What it must not hide
 
 A shard that does not serve cannot say who waits for its ranks, so a long copy would have hidden a dead producer. A get that waits for such a shard

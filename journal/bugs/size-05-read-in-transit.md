@@ -13,4 +13,7 @@ too.
 
 **Cost.** As `size/07`.
 
-**Test.** `tests/simulator/test_headway.py`, which has spilled steps as well. The regrid workers' case has no test.
+**Test.** `tests/simulator/test_headway.py`, which has spilled steps and regrid workers as well.
+
+**What failed.** At first each survey judged progress afresh. Between two stages, as when a worker had all its rows, it saw none, and failed the get
+at once. It now remembers the last.

@@ -2,6 +2,7 @@
 
 import sys
 import traceback
+from itertools import product
 
 import pytest
 
@@ -24,6 +25,7 @@ from tests.simulator.scripting import (
     holding,
     one_way,
 )
+from tests.simulator.test_regrid_workers import viewed
 from tests.simulator.world import World
 
 LOST = 10.0
@@ -42,13 +44,13 @@ def play(script, stalled=900.0, ocean=None, traces=False, **air):
     ).play(begin)
 
 
-def slow_down(world, kind, seconds):
+def slow_down(world, kind, seconds, wanted=lambda _: True):
     """Each body of this kind takes so long to cross the network, and nothing else does."""
     network = world.network
     usual = network.queueing
 
     def queueing(end, size):
-        is_slow = isinstance(end.last_sent(), kind)
+        is_slow = isinstance(sent := end.last_sent(), kind) and wanted(sent)
         return max(0, end._last - world.clock.now) + seconds if is_slow else usual(end, size)
 
     network.queueing = queueing
@@ -213,3 +215,21 @@ def test_a_shard_begins_from_its_disk_without_reading_it_in_a_turn(monkeypatch):
     monkeypatch.setattr(shard_store, "replay", noting(shard_store.replay))
     monkeypatch.setattr(DigestLog, "read", noting(DigestLog.read))
     play(script, ocean={"checkpoint_every": 2}, traces=True)
+
+
+def test_a_get_waits_while_rows_reach_its_regrid_workers_and_for_lost_afterwards():
+    def script(world):
+        *oceans, archive = (joined(world, key) for key in [*product(["ocean"], range(3)), ARCHIVE])
+        for put in [ocean.put(0) for ocean in oceans]:
+            result(put)
+        result(archive.get(0))
+        slow_down(world, m.Bundle, 2 * LOST, lambda bundle: bundle.shard != "b5")
+        with holding(world, m.Bundle, lambda _, bundle: bundle.shard == "b5"):
+            for ocean in oceans:
+                ocean.put(1)
+            get = archive.get(1)
+            sleep(2.5 * LOST)
+            assert not get.done()
+        assert result(get) == [1]
+
+    World(viewed(), 0, model=Puppet).play(script)

@@ -225,15 +225,18 @@ class WaitForGraph:
         busiest = min(shards, key=findings.quiet)
         rows = min([wait.quiet, *(findings.workers_quiet.get(each, inf) for each in shards)])
         quiet, allowed = min(rows, findings.quiet(busiest)), max(self._view.spec.lost, _UNEXPLAINED)
+        quiet = min(quiet, max(0.0, wait.seconds - self._earlier.advanced.get(call, -inf)))
+        self.memory.advanced[call] = wait.seconds - quiet
+        is_work = findings.quiet(busiest) < min(rows, allowed / 2)
         advances = quiet < min(waited, allowed) / 2
-        shard = busiest if advances and quiet < rows else shards[0]
+        shard = busiest if advances and is_work else shards[0]
         if shard in self._unserved:
             return self._shard_root(shard, other, wait.time)
         slow = waited < judge.grace
         if (name := (shard, other, slow, advances)) not in self._roots:
             rank = self._rank_in(shard, other)
             if advances and not slow:
-                work = findings.headway[shard].work if quiet < rows else "its data is in transit"
+                work = findings.headway[shard].work if is_work else "its data is in transit"
                 self._roots[name] = judge.advancing(rank, wait.time, work, inf)
             else:
                 self._roots[name] = (judge.slow if slow else judge.unreachable)(
@@ -276,6 +279,8 @@ class Memory:
     still: dict[Standing, float] = field(default_factory=dict)
     unexplained: dict[tuple[str, int, int, str, int], float] = field(default_factory=dict)
     """How long a life had waited for a step, in all its polls, when no rank was to blame."""
+    advanced: dict[tuple[str, int, int, str, int], float] = field(default_factory=dict)
+    """And how long when its answer last advanced. The stage that it was in may be over."""
 
 
 def _urgency(root: Root) -> tuple[float, int, float, str, int, int]:
