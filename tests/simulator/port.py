@@ -98,6 +98,9 @@ class Port:
             end.watchful = False
         return self._add(handler, end, segment) if end else Connection(self, None, handler)
 
+    def run_to_greet(self):
+        return ""
+
     def map_inbox(self, file):
         return file
 
