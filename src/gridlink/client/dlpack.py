@@ -2,9 +2,12 @@
 
 import sys
 from collections.abc import Iterable
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
+from numpy.lib.array_utils import byte_bounds
+from numpy.typing import NDArray
 
 from gridlink.errors import UsageError
 
@@ -21,20 +24,30 @@ def viewed(array: Any, what: str) -> Any:
             raise BufferError("it is not in the CPU's memory")
         if _is_negated(array):
             array = array.resolve_neg()
-        return np.from_dlpack(array.detach() if hasattr(array, "detach") else array)
+        view = np.from_dlpack(array.detach() if hasattr(array, "detach") else array)
     except (BufferError, RuntimeError, TypeError, ValueError) as error:
         raise UsageError(
             f"{what} cannot be shared through DLPack: {str(error).rstrip('.')}. Give an array of "
             "float32 or float64, whole, on the CPU."
         ) from None
+    # For a null address, numpy makes up memory of its own.
+    if view.size and (view.flags.owndata or not _is_in_its_storage(array, view)):
+        raise UsageError(
+            f"{what} is a {type(array).__name__} with no memory of its own. Give the plain array "
+            "that has its values: a DTensor's to_local(), a collective's wait(), or else a clone()."
+        )
+    return view
 
 
 def viewed_out(out: Any) -> Any:
     """For a get's `out`. The view of an immutable array is read-only, and so is refused."""
+    views = {}
     for name, array in out.items():
         if _is_negated(array):
             raise UsageError(f'out["{name}"] is a negated view. Give its resolve_neg() instead.')
-    return {name: viewed(array, f'out["{name}"]') for name, array in out.items()}
+        view = viewed(array, f'out["{name}"]')
+        views[name] = _writable(view) if _is_tensor(array) and not view.flags.writeable else view
+    return views
 
 
 def mark_changed(arrays: Iterable[Any]) -> None:
@@ -43,6 +56,29 @@ def mark_changed(arrays: Iterable[Any]) -> None:
     for array in arrays:
         if torch and isinstance(array, torch.Tensor) and not array.is_inference():
             torch.autograd.graph.increment_version(array)
+
+
+def _is_tensor(array: Any) -> bool:
+    """Of PyTorch."""
+    return hasattr(array, "untyped_storage")
+
+
+def _is_in_its_storage(array: Any, view: NDArray[Any]) -> bool:
+    """A tensor that wraps others, or whose storage is freed, exports its offset as its address."""
+    if not _is_tensor(array):
+        return True
+    try:
+        first, size = (storage := array.untyped_storage()).data_ptr(), storage.nbytes()
+    except RuntimeError:
+        return False
+    begin, end = byte_bounds(view)
+    return bool(0 < first <= begin and end <= first + size)
+
+
+def _writable(view: NDArray[Any]) -> NDArray[Any]:
+    """Every tensor is, but only recent releases of both PyTorch and numpy pass that on."""
+    interface = view.__array_interface__ | {"data": (view.ctypes.data, False)}
+    return np.asarray(SimpleNamespace(__array_interface__=interface, owner=view))
 
 
 def _is_negated(array: Any) -> bool:
