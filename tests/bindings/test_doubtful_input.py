@@ -32,7 +32,7 @@ def mean_and_snapshot(*step_types):
 @pytest.mark.parametrize("step_type", ["", "avg", "accum"])
 def test_stamped_leaves_what_grib_calls_a_snapshot(step_type, tmp_path):
     data = opened(mean_and_snapshot(step_type, "instant"), tmp_path, PAIR, stamped="end")
-    assert put(data, [0, 1]) == [1, 2]
+    assert put(data, [0, 1]) == ([1.5, 2.5] if step_type == "accum" else [1, 2])  # Totals are held.
     assert put(data, [0, 1], "y") == [1, 2]
 
 
@@ -159,7 +159,7 @@ def test_a_file_that_is_replaced_in_mid_job_must_mean_the_same(change, tmp_path)
 
     file = dataset(np.ones((3, 2, 2, 4)), days=range(3)).assign_coords(category=[1, 2])
     file["time_bnds"] = ("time", "nv"), [[0, 1], [1, 2], [2, 3]]
-    data = opened([file], tmp_path, run_file("{ x.levels = 2 }"))
+    data = opened([file], tmp_path, run_file("{ x.levels = 2 }"), stamped="instant")
     replace_with(file)
     assert put(data, [0]) == [1]
     replace_with(change(file))

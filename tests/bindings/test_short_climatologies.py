@@ -89,7 +89,7 @@ def test_snapshots_stay_at_the_ends_of_their_bounds(step, history, method, cycle
     data = uniform(ends, ends, np.column_stack([ends - 1, ends]), method, since="2001-01-01")
     files, text = [data.assign_attrs(history=history)], run_file(start="2001-01-02")
     options = {"cycle": cycle, "max_gap": 3 * DAY, "until": 0}
-    if "mean" in history or (cycle and not method):
+    if "mean" in history or not method:
         refused("--stamped x=instant", text, files, tmp_path, **options)
         options["stamped_by_variable"] = {"x": "instant"}
     data = opened(files, tmp_path, text, **options)

@@ -21,6 +21,7 @@ _ALIASES = {
     "unknown": "",  # as converters of GRIB write
 }
 _DIRECTIONS = {"x": "x", "y": "y", "eastward": "x", "northward": "y"}
+_BEARINGS = {"direction", "azimuth", "course", "orientation"}
 _OPPOSITES = [
     ({"upward", "upwelling", "outgoing", "out"}, {"downward", "downwelling", "incoming", "into"}),
     ({"eastward"}, {"westward"}),
@@ -39,8 +40,10 @@ def disagreement(spec: FieldSpec, units: str, standard_name: str) -> str:
 
 
 def is_bearing(standard_name: str, units: str) -> bool:
-    is_direction = standard_name.endswith(("_from_direction", "_to_direction"))
-    return is_direction and units.lower().startswith("deg")
+    """Whether it is an angle round the compass. Its spread or its error is none."""
+    words = set(re.split("[_ ]", standard_name.lower()))
+    is_direction = bool(words & _BEARINGS) and not words & {"spread", "error", "tendency"}
+    return is_direction and bool(re.match(r"(arc_?|angular_)?deg|°", units.strip().lower()))
 
 
 def are_opposite(one: str, other: str) -> bool:

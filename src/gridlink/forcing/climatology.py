@@ -6,6 +6,7 @@ CF marks such bounds. CDO writes them as ordinary ones, which are known by lasti
 import re
 from collections.abc import Sequence
 from dataclasses import replace
+from datetime import timedelta
 from typing import Any
 
 import cftime
@@ -48,7 +49,7 @@ def _in_one_cycle(
     if axis.is_climatology or years:
         bounds = _by_years(axis, bounds, units, years)
     lengths = np.diff(bounds)
-    if axis.is_climatology and axis.over_days and ((lengths - 1) % DAY < DAY // 2).all():
+    if axis.is_climatology and axis.within_days and ((lengths - 1) % DAY < DAY // 2).all():
         period = DAY
     # Bounds of two cycles run from stamp to stamp. A running mean is dated inside its own.
     at_an_end = (axis.stamps[:, None] == bounds).any(axis=1, keepdims=True)
@@ -58,6 +59,8 @@ def _in_one_cycle(
         widths = lengths[:, 0] % period
         begins = np.where(widths, begins, axis.stamps)
         bounds = np.column_stack([begins, begins + widths])
+        if axis.within_days and period <= DAY:
+            axis = replace(axis, method=axis.within_days, within_days="")
     if bounds is not given and 0 < np.count_nonzero(np.diff(bounds)) < len(bounds):
         raise file.error(
             "the time bounds of some records of this climatology span whole cycles, and so do not "
@@ -120,7 +123,8 @@ def _by_years(axis: TimeAxis, bounds: Ints, units: str, years: int) -> Ints:
         dates = cftime.num2date(np.column_stack([axis.stamps, bounds]), units, axis.calendar)
         for row, (time, begin, end) in zip(dates, dates.tolist(), strict=True):
             if axis.is_climatology:
-                row[:] = _in_one_year(time, begin, end)
+                brief = _within_a_day(time, begin, end, axis.method == "point" or len(dates) > 1)
+                row[:] = brief or _in_one_year(time, begin, end)
             elif end.year >= begin.year + years:
                 is_longer = end > _anniversaries(begin, [begin.year + years])[0]
                 is_whole = end == _anniversaries(begin, [end.year])[0]
@@ -158,9 +162,30 @@ def refuse_unfolded(field: StoredField, axes: Sequence[TimeAxis]) -> None:
             )
 
 
+def _within_a_day(time: Any, begin: Any, end: Any, may_be_instant: bool) -> tuple[Any, ...]:
+    """As `_in_one_year`, for a record of a day or less. For any other it is empty.
+
+    It keeps its length, since the day after 28 February has no one date.
+    """
+    length = end - max(date for date in _anniversaries(begin, _years_around(end)) if date <= end)
+    begin = _in_one_year(time, begin, end)[1]
+    if length > timedelta(1) or not (length or may_be_instant):
+        return ()
+    if time <= begin + length:
+        return time, begin, begin + length
+    if (time.month, time.day) == (2, 29):  # Its first year may have had no such day.
+        begin = time.replace(hour=0, minute=0, second=0)
+        return time, begin, begin + timedelta(1)
+    return ()
+
+
+def _years_around(date: Any) -> list[int]:
+    return [date.year - 1 or (0 if date.has_year_zero else -1), date.year, date.year + 1]
+
+
 def _in_one_year(time: Any, begin: Any, end: Any) -> tuple[Any, Any, Any]:
     """A climatology's bounds begin in its first year and end in its last."""
-    years = [time.year - 1 or (0 if time.has_year_zero else -1), time.year, time.year + 1]
+    years = _years_around(time)
     begin = max(date for date in _anniversaries(begin, years) if date <= time)
     return time, begin, min(date for date in _anniversaries(end, years) if date > begin)
 

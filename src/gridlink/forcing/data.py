@@ -19,17 +19,23 @@ from gridlink.client.offline.stored_field import (
     stated_component,
 )
 from gridlink.config.meaning import put_vectors, vectors_in_expressions
-from gridlink.config.quantities import duration_text
 from gridlink.config.spec import SCALARS, ComponentSpec, OutputSpec, RunSpec, Vectors
-from gridlink.config.units import is_rate
 from gridlink.dates import time_label
 from gridlink.errors import ConfigError
 from gridlink.forcing.cycle import Years, refuse_drift, refuse_other_years
 from gridlink.forcing.grid import ADVICE, Masking, Variable, grid_for, turns
-from gridlink.forcing.records import Record, Stamped, placed, refuse_mixed_calendars
+from gridlink.forcing.records import (
+    Record,
+    Stamped,
+    adjoining,
+    placed,
+    refuse_mixed_calendars,
+    refuse_unlabelled,
+)
 from gridlink.forcing.region import cells_read
-from gridlink.forcing.series import Between, Series, files_with, find_records, record_units
+from gridlink.forcing.series import Between, Series, files_with, find_records, is_held, record_units
 from gridlink.forcing.time_axis import seconds_at
+from gridlink.forcing.totals import refuse_other_periods
 from gridlink.forcing.zeros import ZeroCheck
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
@@ -141,12 +147,13 @@ class ForcingData:
         units = record_units(run, forcing.cycle)
         in_place = iter(placed(unplaced, forcing.stamped, units, forcing.stamped_by_variable))
         records = {key: {name: next(in_place) for name in each} for key, each in records.items()}
-        for key, fields in records.items():
-            _refuse_totals(spec.outputs[key], fields)
         dated = [
             found for fields in records.values() for found in fields.values() if found[0].calendar
         ]
         origin = 0 if run.start else _origin(dated, forcing.origin)
+        for key, fields in records.items():
+            for name, found in fields.items():
+                fields[name] = _as_put(found, spec.outputs[key], forcing.between, units)
         grids = dict(kept())
         earlier = {name for name, grid in made.items() if grids[name] is not grid}
         for name in {output.grid for output in spec.outputs.values()} - {SCALARS}:
@@ -272,15 +279,15 @@ def _eastward(records: Mapping[str, list[Record]], grid: Grid) -> set[str]:
     return names if has_angle and turns(grid.cells().angle) else set()
 
 
-def _refuse_totals(output: OutputSpec, records: Mapping[str, list[Record]]) -> None:
-    for record in chain.from_iterable(records.values()):
-        length = record.end - record.begin
-        is_total = record.method == "sum" and not is_rate(record.field.units)
-        if is_total and length and record.begin + output.every != record.end:
-            raise ConfigError(
-                f"{record.field} is a sum over {duration_text(length)}, but would be put every "
-                f"{duration_text(output.every)}. Divide it into a rate, with units that say so."
-            )
+def _as_put(
+    records: list[Record], output: OutputSpec, between: Between, units: str
+) -> list[Record]:
+    if not is_held(records, between):
+        refuse_unlabelled(records)
+        return records
+    records = adjoining(records, units)
+    refuse_other_periods(records, output.every, units)
+    return records
 
 
 def _origin(dated: list[list[Record]], stated: str) -> int:

@@ -35,6 +35,8 @@ class Record:
     method: str = ""
     calendar: str = ""
     is_doubtful: bool = False
+    within_days: str = ""
+    is_unlabelled: bool = False
 
     def __str__(self) -> str:
         return f"record {self.number} of {self.field.path}"
@@ -43,6 +45,17 @@ class Record:
     def is_statistic(self) -> bool:
         """Whether it is a mean or the like over an interval, and not the value at an instant."""
         return self.method not in ("", "point")
+
+    @property
+    def is_centred(self) -> bool:
+        return abs(self.begin + self.end - 2 * self.time) < (self.end - self.begin) / 8
+
+    @property
+    def fills_its_bounds(self) -> bool:
+        """When held. Models give a snapshot the bounds of the means that are written with it."""
+        if self.method == "point":
+            return self.begin <= self.time < self.end
+        return self.begin < self.end
 
 
 def records_of(field: StoredField, axis: TimeAxis) -> list[Record]:
@@ -56,7 +69,7 @@ def records_of(field: StoredField, axis: TimeAxis) -> list[Record]:
             "them was shifted, shift the other too."
         )
     rows = np.column_stack([times, ends]).tolist()
-    labels = axis.method, axis.calendar, axis.is_doubtful
+    labels = axis.method, axis.calendar, axis.is_doubtful, axis.within_days, axis.is_unlabelled
     return [Record(t, a, b, field, n, *labels) for n, (t, a, b) in enumerate(rows)]
 
 
@@ -90,7 +103,8 @@ def _meant_by(stamped: Stamped, records: list[Record]) -> set[str]:
     In a file whose `cell_methods` name means, a variable with none is a snapshot, as CF has it.
     """
     if stamped == "instant":
-        return {r.field.variable for r in records if r.begin == r.end}
+        silent = {r.field.variable for r in records if not (r.method or r.field.step_type)}
+        return silent | {r.field.variable for r in records if r.begin == r.end}
     bare = [r for r in records if r.begin == r.end]
     means = {r.field.variable for r in bare if _as_stated(r, None).is_statistic}
     by_cf = {r.field.path for r in bare if r.is_statistic}
@@ -120,8 +134,9 @@ def _as_stated(record: Record, stamped: Stamped | None) -> Record:
             "Correct the option, or the variable's cell_methods."
         )
     if is_mean and record.calendar and not record.method:
-        return replace(record, time=(record.begin + record.end) // 2, method="mean")
-    return record
+        method = "sum" if record.field.step_type == "accum" else "mean"
+        return replace(record, time=(record.begin + record.end) // 2, method=method)
+    return replace(record, method="point") if stamped == "instant" else record
 
 
 def _refuse_seasons(records: list[Record], units: str) -> None:
@@ -144,7 +159,7 @@ def _refuse_doubtful(records: list[Record], units: str) -> None:
     first, times = records[0], np.array([record.time for record in records])
     if len(records) < 2 or first.field.step_type or not any(r.is_doubtful for r in records):
         return
-    if all(abs(r.begin + r.end - 2 * r.time) < (r.end - r.begin) / 8 for r in records):
+    if all(record.is_centred for record in records):
         return
     with any_year():
         dates = cftime.num2date(times, units, first.calendar)
@@ -156,6 +171,37 @@ def _refuse_doubtful(records: list[Record], units: str) -> None:
             f"where each is dated in its interval: --stamped {name}=start, middle or end. CDO "
             "dates a mean of snapshots at the end."
         )
+
+
+def refuse_unlabelled(records: Sequence[Record]) -> None:
+    """To be interpolated, a mean stands at the middle of its bounds and a snapshot at its stamp."""
+    for record in records if len(records) > 1 else ():
+        is_unsaid = record.is_unlabelled and not (record.method or record.field.step_type)
+        if is_unsaid and record.begin < record.end and not record.is_centred:
+            name, is_early = record.field.variable, 2 * record.time < record.begin + record.end
+            raise ConfigError(
+                f"{record.field} is dated off the middle of its time bounds, and has no "
+                f"cell_methods to say whether its records are means. If so, give --stamped "
+                f"{name}={'start' if is_early else 'end'}. For snapshots, give --stamped "
+                f"{name}=instant."
+            )
+
+
+def adjoining(records: list[Record], units: str) -> list[Record]:
+    """With whole intervals, where CDO's bounds run only from a first stamp to a last."""
+    step = min((other.begin - one.end for one, other in pairwise(records)), default=0)
+    shortest = min(record.end - record.begin for record in records)
+    if step <= 0 or _is_gap(step, shortest) or not all(r.fills_its_bounds for r in records):
+        return records
+    with any_year():
+        first = cftime.num2date(records[0].begin, units, records[0].calendar)
+    late = _clock(first) % min(shortest + step, _DAY)
+    late *= late <= step  # Or else its days do not begin at midnight.
+    return [replace(r, begin=r.begin - late, end=r.end - late + step) for r in records]
+
+
+def _clock(date: Any) -> int:
+    return int(3600 * date.hour + 60 * date.minute + date.second)
 
 
 def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) -> list[Record]:
@@ -199,8 +245,7 @@ def _is_in_the_middle(dates: Any, step: int) -> bool:
         return all((6, 29) <= (date.month, date.day) <= (7, 3) for date in dates)
     if months:
         return all(14 <= date.day <= 17 for date in dates)
-    clocks = (3600 * date.hour + 60 * date.minute + date.second for date in dates)
-    return all(2 * (clock % min(step, _DAY)) == min(step, _DAY) for clock in clocks)
+    return all(2 * (_clock(date) % min(step, _DAY)) == min(step, _DAY) for date in dates)
 
 
 def _follows_months(dates: Any, steps: Any, months: int, share: float) -> bool:

@@ -28,6 +28,7 @@ from gridlink.forcing.records import (
     refuse_repeats,
 )
 from gridlink.forcing.time_axis import UNDATED, own_or_shared, read_axis
+from gridlink.forcing.totals import is_total
 from gridlink.grids.files.netcdf import open_file
 from gridlink.util.wording import suggestion
 
@@ -110,6 +111,11 @@ def record_units(run: RunSpec, cycle: int | Years) -> str:
     return time_units(UNDATED if isinstance(cycle, Years) else run)
 
 
+def is_held(records: Sequence[Record], between: Between) -> bool:
+    """Nothing lies between two classes, and a blend of two totals would change their sum."""
+    return between == "hold" or records[0].field.is_classes or any(map(is_total, records))
+
+
 class Series:
     """`origin` is the records' time at model time 0. With `cycle`, they repeat at that period."""
 
@@ -125,9 +131,9 @@ class Series:
         max_gap: int = 0,
     ) -> None:
         field, is_constant = records[0].field, not records[0].calendar
-        self._origin, self._holds = origin, between == "hold" or field.is_classes
+        self._origin, self._holds = origin, is_held(records, between)
         self._is_bearing = field.is_bearing
-        marks = [r.begin if self._holds and r.method != "point" else r.time for r in records]
+        marks = [r.begin if self._holds and r.fills_its_bounds else r.time for r in records]
         self._marks: Marks = marks, range(len(marks))
         self.records, self.cells = records, cells
         self.read = lru_cache(2)(lambda n: records[n].field.read(records[n].number, cells))
@@ -144,7 +150,9 @@ class Series:
         elif cycle:
             self._cycle = FixedCycle(marks, cycle)
         else:
-            self.span = records[0].begin - origin, records[-1].end - origin
+            # At its upper bound, a held record gives way to the next.
+            end = records[-1].end - (self._holds and records[-1].fills_its_bounds)
+            self.span = records[0].begin - origin, end - origin
             return
         period = self._cycle.length_from(marks[0])
         if marks[-1] - marks[0] >= period:

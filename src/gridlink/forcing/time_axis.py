@@ -12,6 +12,12 @@ import numpy as np
 from gridlink.client.offline.stored_field import StoredField
 from gridlink.config.spec import RunSpec
 from gridlink.dates import DAY, time_units
+from gridlink.forcing.cell_methods import (
+    after_cdo,
+    is_snapshot_by_default,
+    over_its_bounds,
+    time_methods,
+)
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.files.coordinates import bounds_of
 from gridlink.grids.files.netcdf import File
@@ -38,7 +44,10 @@ class TimeAxis:
     calendar: str
     is_climatology: bool = False
     """Whether the file says so. Its bounds then span all the years or days that went into it."""
-    over_days: bool = False
+    within_days: str = ""
+    """The method within each day, if `method` is one over days."""
+    is_unlabelled: bool = False
+    """Nothing in the file says whether it has means or snapshots."""
     is_doubtful: bool = False
     """It may be a climatology, and does not say whether it has means or snapshots."""
 
@@ -77,13 +86,16 @@ def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) 
             seconds = np.rint(seconds).astype(np.int64)
     except (ValueError, OverflowError) as error:
         raise file.error(f'cannot read "{name}" as dates: {error}') from None
+    has_bounds, methods = (seconds[:, 1] < seconds[:, 2]).any(), time_methods(file, variable, name)
+    method, labels = over_its_bounds(methods), file.text(variable, "cell_methods").lower()
     return TimeAxis(
         seconds[:, 0],
-        seconds[:, 1:] if (seconds[:, 1] < seconds[:, 2]).any() else None,
-        _method(file, variable, name),
+        seconds[:, 1:] if has_bounds else None,
+        after_cdo(file, method) if has_bounds else method,
         calendar,
-        seasons in file,
-        "over days" in file.text(variable, "cell_methods").lower(),
+        is_climatology=seasons in file,
+        within_days=methods[0] if methods and re.search("(within|over) days", labels) else "",
+        is_unlabelled=not (method or is_snapshot_by_default(file, variable, name)),
     )
 
 
@@ -130,16 +142,6 @@ def _bounds(file: File, name: str, bounds: str) -> Floats:
     elif own and ends.shape == (file.shape(name)[0] + 1,):  # Ferret's edges
         ends = np.column_stack([ends[:-1], ends[1:]])
     return np.sort(np.atleast_2d(ends))
-
-
-def _method(file: File, variable: str, name: str) -> str:
-    """The first that applies to time. In a climatology, that is the one within each year."""
-    text = re.sub(r"\(.*?\)", "", file.text(variable, "cell_methods").lower())
-    names = {"time", "t", *(word.lower() for word in (name, *file.dimensions(name)))}
-    for axes, method in re.findall(r"((?:\b\w+ ?:\s*)+)(\w+)", text):
-        if names.intersection(re.findall(r"\w+", axes)):
-            return "point" if method.startswith("inst") else str(method)
-    return ""
 
 
 def _dates(values: Floats, units: str, calendar: str) -> Any:

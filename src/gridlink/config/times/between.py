@@ -10,14 +10,19 @@ class Line:
     """From one set of values to the next. A cell that is NaN in either is NaN all along."""
 
     def __init__(self, before: NDArray[Any], after: NDArray[Any], is_bearing: bool) -> None:
-        """A bearing, in degrees, goes the short way round."""
-        change = after - before
-        self._before, self._is_bearing = before, is_bearing
-        self._change = (change + 180) % 360 - 180 if is_bearing else change
+        """A bearing, in degrees, goes the short way round, and keeps to the range of its ends."""
+        self._before, self._change = before, after - before
+        self._wrapping: tuple[NDArray[Any], NDArray[Any]] | None = None
+        """Which cells pass the end of their range, and where each range begins."""
+        if is_bearing:
+            lowest = np.where(np.minimum(before, after) < 0, -180, 0).astype(before.dtype)
+            self._wrapping = abs(self._change) >= 180, lowest
+            self._change = (self._change + 180) % 360 - 180
 
     def at(self, share: float, out: NDArray[Any] | None = None) -> NDArray[Any]:
-        values: NDArray[Any] = np.multiply(self._change, share, out)
+        values: NDArray[Any] = np.asanyarray(np.multiply(self._change, share, out))
         values += self._before
-        if self._is_bearing:
-            values %= 360
+        if self._wrapping:
+            wraps, lowest = self._wrapping
+            np.copyto(values, (values - lowest) % 360 + lowest, where=wraps)
         return values

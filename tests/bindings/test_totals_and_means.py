@@ -1,0 +1,159 @@
+"""A total arrives once and whole, and a record whose dating has two readings is asked about."""
+
+import numpy as np
+import pytest
+
+from gridlink import ConfigError
+from gridlink.forcing import Years
+from tests.bindings.forced import DAY, run_file
+from tests.bindings.test_forcing_dates import opened, put
+from tests.bindings.test_forcing_times import MONTHS, uniform
+from tests.bindings.test_short_climatologies import days
+
+BOUNDS = np.column_stack([MONTHS[:-1], MONTHS[1:]])
+NUMBERS = list(range(1, 13))
+
+
+def rain(every, start="2030-01-01", more=""):
+    return run_file('{ x = "mm" }', every, start, more)
+
+
+def monthly(method, bounds=BOUNDS, stamps=None, history="", **attrs):
+    stamps = bounds.mean(axis=1) if stamps is None else stamps
+    data = uniform(1 + np.arange(len(stamps)), stamps, bounds, method, attrs, units="mm")
+    return [data.assign_attrs(history=history)]
+
+
+def climatology(stamps, bounds, method):
+    data = uniform(np.arange(len(stamps)), stamps, bounds, method, since="2000-01-01")
+    data.time.attrs["climatology"] = "time_bnds"
+    return [data]
+
+
+TOTALS = [
+    monthly("time: sum"),
+    monthly("time: mean within days time: sum over days"),
+    monthly("area: time: mean time: sum"),
+    monthly("time: sum within years time: mean over years"),
+    monthly("time: mean", history="Mon: cdo -s selname,x b.nc c.nc\nMon: cdo monsum a.nc b.nc"),
+    monthly("time: point", history="Mon: cdo ymonmean -monsum a.nc b.nc"),
+    monthly("time: sum", BOUNDS + np.array([0.5, -0.5])),
+]
+
+
+@pytest.mark.parametrize("files", TOTALS)
+def test_each_total_is_put_whole(files, tmp_path):
+    assert put(opened(files, tmp_path, rain("1month")), MONTHS[:-1]) == NUMBERS
+
+
+@pytest.mark.parametrize("files", TOTALS)
+@pytest.mark.parametrize("every", ["1d", "2months"])
+def test_or_it_is_refused(files, every, tmp_path):
+    with pytest.raises(ConfigError, match="is a sum over 31d"):
+        opened(files, tmp_path, rain(every), between="hold")
+
+
+def test_what_accumulates_in_grib_is_a_total(tmp_path):
+    files = monthly("", None, np.arange(4.0), GRIB_stepType="accum")
+    with pytest.raises(ConfigError, match="is a sum over 1d"):
+        opened(files, tmp_path, rain("6h"), stamped="start")
+
+
+def test_a_sum_before_a_merge_may_be_of_another_variable(tmp_path):
+    files = monthly("time: mean", history="Mon: cdo merge -monsum a.nc b.nc c.nc")
+    assert put(opened(files, tmp_path, rain("1d")), [30.25]) == [1.5]
+
+
+def test_a_mean_of_daily_totals_is_put_daily(tmp_path):
+    files = monthly("time: sum within days time: mean over days")
+    assert put(opened(files, tmp_path, rain("1d")), [0, 30, 31]) == [1, 1, 2]
+    (other := tmp_path / "other").mkdir()
+    with pytest.raises(ConfigError, match="is a sum over 1d"):
+        opened(files, other, rain("6h"))
+
+
+@pytest.mark.parametrize("first", [0, 0.5, 1])
+def test_cdos_daily_sums_run_from_stamp_to_stamp(first, tmp_path):
+    bounds = np.arange(4)[:, None] + np.array([first, first + 23]) / 24
+    assert put(opened(monthly("time: sum", bounds), tmp_path, rain("1d")), range(4)) == NUMBERS[:4]
+
+
+@pytest.mark.parametrize("start", ["2030-10", "2031-01", "2024-02"])
+def test_monthly_totals_repeat_from_any_start(start, tmp_path):
+    data = opened(TOTALS[0], tmp_path, rain("1month", f"{start}-01"), cycle=Years(1))
+    firsts = days(np.datetime64(start) + np.arange(12))
+    assert put(data, firsts - firsts[0]) == list(np.roll(NUMBERS, 1 - int(start[-2:])))
+
+
+@pytest.mark.parametrize("method", ["time: sum", "time: mean", ""])
+def test_the_last_record_is_not_held_past_its_bounds(method, tmp_path):
+    files, options = monthly(method), {"between": "hold", "until": None}
+    assert opened(files, tmp_path, rain("1month"), **options).last == 365 * DAY - 1
+    (other := tmp_path / "other").mkdir()
+    with pytest.raises(ConfigError, match="but the run needs"):
+        opened(files, other, rain("1month", more='run.end = "13months"'), **options)
+
+
+@pytest.mark.parametrize("share", [0, 0.5, 1])
+@pytest.mark.parametrize("between", ["hold", "linear"])
+def test_cdos_means_keep_the_label_of_their_snapshots(share, between, tmp_path):
+    bounds = BOUNDS - [0, 0.25]
+    history = "Mon: cdo monmean a.nc b.nc" * (share != 0.5)
+    files = monthly("time: point", bounds, bounds @ [1 - share, share], history)
+    at = MONTHS[:-1] if between == "hold" else bounds.mean(axis=1)
+    assert put(opened(files, tmp_path, rain("1d"), between=between), at) == NUMBERS
+
+
+@pytest.mark.parametrize("end", [0, 1])
+@pytest.mark.parametrize("stamped", [None, "start", "instant"])
+def test_an_unlabelled_record_at_an_end_of_its_bounds_is_asked_about(end, stamped, tmp_path):
+    files = monthly("", stamps=BOUNDS[:, end])
+    if stamped:
+        at = BOUNDS[:, end] if stamped == "instant" else BOUNDS.mean(axis=1)
+        assert put(opened(files, tmp_path, rain("1d"), stamped=stamped), at) == NUMBERS
+    else:
+        with pytest.raises(ConfigError, match="--stamped x="):
+            opened(files, tmp_path, rain("1d"))
+
+
+@pytest.mark.parametrize("years", [(1991, 2005, 2020), (1981, 2004, 2010), (1992, 2004, 2020)])
+def test_a_daily_climatology_of_any_years(years, tmp_path):
+    dates = np.arange(f"{years[1]}", f"{years[1] + 1}", dtype="M8[D]")
+    months = dates.astype("M8[M]")
+    first, _, last = (days(months + 12 * (y - years[1]) + (dates - months)) for y in years)
+    method = "time: mean within years time: mean over years"
+    files = climatology(days(dates) + 0.5, np.column_stack([first, last + 1]), method)
+    data = opened(files, tmp_path, run_file(start=f"{years[1]}-01-01"), cycle=Years(1))
+    assert put(data, np.arange(55, 65) + 0.5) == list(range(55, 65))
+
+
+def test_a_climatology_of_snapshots(tmp_path):
+    first, own, last = (
+        days(np.datetime64(f"{y}-01") + np.arange(12)) + 14 for y in (1981, 1995, 2010)
+    )
+    method = "time: point within years time: mean over years"
+    files = climatology(own, np.column_stack([first, last]), method)
+    assert put(opened(files, tmp_path, cycle=Years(1)), MONTHS[:-1] + 14) == list(range(12))
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "wind_from_direction",
+        "direction_of_sea_ice_velocity",
+        "sea_surface_wave_from_direction_at_variance_spectral_density_maximum",
+    ],
+)
+@pytest.mark.parametrize(
+    ("ends", "quarters"),
+    [
+        ((-20, -20), [-20, -20]),
+        ((-10, 10), [-5, 5]),
+        ((170, -170), [175, -175]),
+        ((350, 10), [355, 5]),
+        ((360, 360), [360, 360]),
+    ],
+)
+def test_a_direction_goes_the_short_way_in_its_own_range(name, ends, quarters, tmp_path):
+    files = [uniform(ends, [0, 1], attrs={"standard_name": name}, units="degree")]
+    assert put(opened(files, tmp_path, run_file('{ x = "degree" }')), [0.25, 0.75]) == quarters
