@@ -39,7 +39,7 @@ class Document:
     folder: Path
     """Where relative paths begin."""
     text: str = ""
-    why_no_shares: Callable[[str], str] | None = None
+    why_no_shares: Callable[[str, bool], str] | None = None
     """For a map file: what shows that its rows' sums are not the covered shares of cells."""
 
     def root(self) -> "Table":

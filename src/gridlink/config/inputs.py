@@ -83,6 +83,7 @@ def read_input(
     _refuse_methods_beside_a_map(table)
     _refuse_clashes(table, spec, output)
     _refuse_unconservable(table, spec, output)
+    _refuse_conserving_what_moves(table, spec)
     _refuse_misreadings(table, spec, output)
     _refuse_offsets(table, spec, output)
     _require_normalize(table, spec, output)
@@ -111,7 +112,7 @@ def _require_normalize(table: Table, spec: InputSpec, output: OutputSpec) -> Non
         return
     key, reason = "strays", "can give a cell a fraction above 1" * (spec.strays != "drop")
     if spec.weights and table.document.why_no_shares:
-        key, reason = "weights", table.document.why_no_shares(spec.weights)
+        key, reason = "weights", table.document.why_no_shares(spec.weights, False)
     if reason:
         table.fail(
             key,
@@ -198,6 +199,20 @@ def _refuse_unconservable(table: Table, spec: InputSpec, output: OutputSpec) -> 
                 "conserve" if "conserve" in table else "fields",
                 f'"{name}" cannot be conserved: {reason}. Give this field conserve = "none".',
             )
+
+
+def _refuse_conserving_what_moves(table: Table, spec: InputSpec) -> None:
+    """`conserve` keeps the integral over the overlaps, of which what a map moves is no part."""
+    why_no_shares = table.document.why_no_shares
+    if not (spec.weights and spec.conserves and why_no_shares):
+        return
+    if reason := why_no_shares(spec.weights, True):
+        table.fail(
+            "weights",
+            f"this {reason}, and `conserve` would delete what it brings from beyond the "
+            "overlaps. Remove `conserve`. Or, to have the whole integral arrive, replace the "
+            'map by a method and strays = "nearest".',
+        )
 
 
 def _refuse_misreadings(table: Table, spec: InputSpec, output: OutputSpec) -> None:

@@ -276,6 +276,7 @@ class _Sorter:
         return replace(
             field_group,
             budget=True,
+            conserved=False,
             packing=[pick._replace(width_out=8) for pick in field_group.packing],
             arithmetic=field_group.arithmetic._replace(by_cell=True),
         )

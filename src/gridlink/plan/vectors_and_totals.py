@@ -42,11 +42,11 @@ def undeclared(coupling: Coupling, names: Collection[str]) -> dict[str, str]:
     return found
 
 
-def why_no_shares(map_file: str) -> str:
+def why_no_shares(map_file: str, conserving: bool = False) -> str:
     """For the run file's reader, which cannot open maps. A run with none loads no netCDF."""
     from gridlink.regrid import mapfile
 
-    return mapfile.why_no_shares(map_file)
+    return mapfile.why_no_shares(map_file) or (mapfile.why_routing(map_file) if conserving else "")
 
 
 def lone_components(coupling: Coupling, names: Collection[str]) -> list[tuple[str, str]]:

@@ -1,6 +1,7 @@
 """How a map file describes its two grids, and whether they are the run's."""
 
 import math
+from itertools import permutations
 from typing import NamedTuple
 
 import numpy as np
@@ -119,6 +120,23 @@ def lie_apart(file: File, sources: Ints, targets: Ints) -> Bools:
     # Edges that follow parallels may leave a large cell's ball, by less than its radius squared.
     reach = their_radius * (1 + their_radius) + radius * (1 + radius)
     return np.asarray(dot(there - here, there - here) > reach**2)
+
+
+def lie_elsewhere(file: File, sources: Ints, targets: Ints) -> bool:
+    """Whether most of these sources lie on none of these targets, and the other way round."""
+    sides = side_of(file, "source"), side_of(file, "target")
+    if not len(sources) or any(side.centres[0] not in file for side in sides):
+        return False
+    points = []
+    for side in sides:
+        size = size_of(file, side)
+        lon, lat = (_degrees(file, name, size, np.arange(size)) for name in side.centres)
+        points.append(np.nan_to_num(polygons.vectors(lon, lat)[:, 0]))
+    for (ours, own), (theirs, other) in permutations(zip(points, (sources, targets), strict=True)):
+        sample = ours[own[:: -(-len(own) // 64)]]
+        if np.isin([(theirs @ point).argmax() for point in sample], other).mean() >= 0.5:
+            return False
+    return True
 
 
 def has_places(file: File, side: Side) -> bool:

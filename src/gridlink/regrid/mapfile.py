@@ -24,6 +24,7 @@ from gridlink.regrid.map_grids import (
     coincide,
     has_places,
     lie_apart,
+    lie_elsewhere,
     per_cell,
     side_of,
     size_of,
@@ -41,6 +42,8 @@ _ROUNDING = 1e-14
 """A negative weight that is no larger than this stands for 0."""
 _SLIVER = 1e-3
 """So does one no larger than this, in a row that sums to no more than 0, as at SCRIP's poles."""
+_OTHER_EDGES = 0.03
+"""The most of a cell that a map may add by drawing its edges otherwise."""
 _ABSURD = 1e100
 """Sums of weights this large could overflow, as could dividing by weights as small."""
 _CELLS_AT_ONCE = 1 << 21
@@ -276,6 +279,28 @@ def why_no_shares(path: str | os.PathLike[str]) -> str:
         for link in np.flatnonzero(lie_apart(file, column, row))[:1]:
             return f"moves source cell {column[link]} to target cell {row[link]}, which lies apart"
     return ""
+
+
+def why_routing(path: str | os.PathLike[str]) -> str:
+    """What shows that it takes sources elsewhere, though its rows' sums may be sound."""
+    with open_file(path) as file:
+        if file.text(None, "map_method").lower().startswith("locally") or _adds_totals(file):
+            return "hands each source to its nearest targets"
+        sizes = {role: size_of(file, side_of(file, role)) for role in ("source", "target")}
+        linked: list[Ints] = [np.zeros(0, np.int64)] * 2
+        for _, *cells in _links(file, **sizes):
+            linked = [np.union1d(*each) for each in zip(linked, cells, strict=True)]
+        return "links places that lie apart, as land and sea do" * lie_elsewhere(file, *linked)
+
+
+def refuse_moved(path: str | os.PathLike[str], excess: Floats) -> None:
+    """For `conserve`. `excess` is how much more of each target it covers than the sources do."""
+    with open_file(path) as file:
+        if _says_conservative(file) and excess.max(initial=0) > _OTHER_EDGES:
+            raise file.error(
+                f"this map covers {excess.max():.0%} more of a cell than its sources overlap, and "
+                "`conserve` would delete what it moves there. Remove `conserve`."
+            )
 
 
 def conserved_areas(

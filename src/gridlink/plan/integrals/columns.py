@@ -60,6 +60,10 @@ def conserving(
         structs.replace(coupling, input=structs.replace(coupling.input, weights="")),
         replace(field_group, method="conservative", filled=False),
     )
+    if coupling.input.weights:
+        from gridlink.regrid import mapfile
+
+        mapfile.refuse_moved(coupling.input.weights, mapped.cover - reference.cover)
     by_cell = field_group.arithmetic.by_cell
     if not by_cell:
         mapped = mapped._replace(cover=np.where(mapped.cover == 0, 0, reference.cover))

@@ -1,0 +1,57 @@
+"""`conserve` keeps the integral over the overlaps, so it must not follow a map that moves flux."""
+
+import netCDF4
+import numpy as np
+import pytest
+
+from gridlink import ConfigError
+from gridlink.config.runfile import parse
+from gridlink.config.spec import FieldSpec
+from gridlink.plan.vectors_and_totals import why_no_shares
+from gridlink.regrid.export import write_map
+from tests.plan.exchange import Exchange, globe
+from tests.plan.test_conserve import coupling
+from tests.runs.meanings import run_file
+
+IS_LAND = np.tile(np.arange(24) < 9, (12, 1))
+LAND, SEA = globe(24, 12, IS_LAND), globe(24, 12, ~IS_LAND)
+
+
+def checked(path, rule):
+    keys = f'weights = "{path}"\nnormalize = "cell"\nconserve = "{rule}"'
+    return parse(run_file('fields = ["x"]', one=keys), why_no_shares=why_no_shares)
+
+
+@pytest.mark.parametrize("rule", ["scale", "add"])
+@pytest.mark.parametrize("method", ["conservative", "nearest"])
+def test_a_map_from_land_to_sea_is_refused(method, rule, tmp_path):
+    path = tmp_path / "map.nc"
+    if method == "conservative":
+        write_map(path, method, LAND.cells(), SEA.cells(), 1, strays=np.inf)
+    else:  # As CDO makes it, which extrapolates from the coast.
+        write_map(path, method, SEA.cells(), SEA.cells(), 1)
+        with netCDF4.Dataset(path, "a") as file:
+            file["col"][:] -= (file["col"][:] - 1) % 24
+    with pytest.raises(ConfigError, match="Remove `conserve`"):
+        checked(path, rule)
+    checked(path, "none")
+
+
+@pytest.mark.parametrize("method", ["conservative", "nearest", "bilinear"])
+@pytest.mark.parametrize("grids", [(globe(10, 7), SEA), (LAND, globe(10, 7))])
+def test_a_map_between_grids_that_overlap_is_taken_unless_it_routes(method, grids, tmp_path):
+    write_map(path := tmp_path / "map.nc", method, *(grid.cells() for grid in grids), 1)
+    checked(path, "scale")
+    with netCDF4.Dataset(path, "a") as file:
+        file.map_method = "Locally conservative remapping"
+    with pytest.raises(ConfigError, match="Remove `conserve`"):
+        checked(path, "scale")
+
+
+def test_strays_that_fill_no_cell_are_refused_by_the_plan(tmp_path):
+    land = globe(24, 12, np.tile(np.isin(np.arange(24), (5, 6)), (12, 1)))
+    sea = globe(4, 2, np.tile(np.arange(4) > 0, (2, 1)))
+    write_map(path := tmp_path / "map.nc", "conservative", land.cells(), sea.cells(), 1, np.inf)
+    made = coupling("scale", fields={"f": FieldSpec()}, weights=str(path), normalize="cell")
+    with pytest.raises(ConfigError, match="Remove `conserve`"):
+        Exchange(made, land, sea)
