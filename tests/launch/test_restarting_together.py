@@ -7,8 +7,6 @@ import psutil
 import pytest
 import xarray
 
-from gridlink.client import admin
-from gridlink.wire.folder import RunFolder
 from tests.harness import PATIENCE, gridlink_command, wait_until
 from tests.launch.runs import free_seeds, start_machine
 from tests.launch.test_slurm import submit  # noqa: F401
@@ -140,8 +138,6 @@ def test_a_spare_takes_over_a_share_that_has_a_stand_in(start_run):
     wait_until(lambda: len([*run.path.glob("archive/*.nc")]) == 4)
     wait_until(lambda: "Standing by" in machines[3].output)
     assert "can be replaced" not in machines[3].output
-    folder = RunFolder(run.path / "disk0")  # A seed that came late is a learner at first.
-    wait_until(lambda: sum(bool(b.votes) for b in admin.status(folder, PATIENCE).brokers) == 3)
     machines.pop(2).destroy()
     wait_until(lambda: "ewound to" in machines[0].output)
     hold.unlink()

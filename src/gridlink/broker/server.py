@@ -69,6 +69,7 @@ def serve(
     store: Store | None = None,
     share: str = "",
     domain: str = "",
+    command: str = "",
     terms: Mapping[str, str] | None = None,
     grace: float = 0.0,
 ) -> RunRecord:
@@ -94,6 +95,7 @@ def serve(
         seed=store is not None,
         share=share,
         domain=domain,
+        command=command,
         started=time.time(),
         job=scheduler_job(),
         identity=identity,

@@ -32,7 +32,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
 from gridlink.wire.plan_report import PlanReport
-from gridlink.wire.records import EastwardFields, Placement
+from gridlink.wire.records import EastwardFields, Placement, not_back
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import Status
 
@@ -419,7 +419,10 @@ def _ask_shard(
                 caller.send(holder.address, msgspec.structs.replace(request, epoch=asked))
     if caller.reply is not None:
         return caller.body
-    raise Timeout(f"The holders of shard {request.shard} have not answered in {timeout:g} s.")
+    cause = f": {not_back(awaits)}" if (awaits := placements[request.shard].awaits) else ""
+    raise Timeout(
+        f"The holders of shard {request.shard} have not answered in {timeout:g} s{cause}."
+    )
 
 
 def _ask(

@@ -37,6 +37,10 @@ _STORE_CHECK = 10.0
 PATIENCE = 1.2
 _PATIENCE_A_BROKER = 0.0025
 _YOUNG = 30.0
+_WRITES_A_PULSE = 4
+"""A pulse may wait behind a batch, lose to it, and be sent again."""
+_SLOW_SPELL = 600.0
+"""Seconds for which a store that was slow is taken to be so."""
 
 
 class Candidate:
@@ -71,6 +75,8 @@ class Candidate:
         self._ended_term = -1
         self._followed_term = followed_term
         """The highest that a broker has named, which is past the store's after `recover`."""
+        self._stood = -inf, 0.0
+        """When it last stood for election, and how long the store took over that."""
         self._busy = False
         self._complaint = ""
         self._alarm = Timer(env, self._poll)
@@ -214,6 +220,7 @@ class Candidate:
             return store.read_all() if store.swap(LEADER, standing, writes) else None
 
         def counted(values: dict[str, bytes] | None) -> None:
+            self._stood = now, self._env.now() - now
             self._idle()
             if values is not None and not self._alarm.cancelled:
                 self._lead(term + 1, ballot, values)
@@ -228,10 +235,12 @@ class Candidate:
     def _patience(self, now: float) -> float:
         """Many brokers keep a coordinator busy, most of all a new one, to which all come at once.
 
-        If that got it replaced, the same would happen to the next.
+        If that got it replaced, the same would happen to the next. So it would with slow disks.
         """
         young = now - self._term_since < _YOUNG
-        return max(PATIENCE, len(self._seekers) * _PATIENCE_A_BROKER * (4 if young else 1))
+        when, took = self._stood
+        slow = min(_WRITES_A_PULSE * took, self._spec.lost / 4) if now - when < _SLOW_SPELL else 0
+        return max(PATIENCE, slow, len(self._seekers) * _PATIENCE_A_BROKER * (4 if young else 1))
 
     def _lead(self, term: int, ballot: bytes, values: dict[str, bytes]) -> None:
         log.info("%s is the coordinator in term %d", self._card.name, term)

@@ -63,7 +63,11 @@ class Generations:
         pairs = [p.complete for p in used if p.complete_in == view.run.generation]
         emptied = not used or any(all(map(brokers.gone, pair)) for pair in pairs)
         if self._all_back() or (emptied and brokers.ticks >= _COLD_TICKS):
+            come = [r for r in brokers.known.values() if r.generation > view.run.generation]
             self.begin()
+            if come and all(record.has_new_command for record in come):
+                # The last job is over, and so are its closes and its end.
+                self._registry.hear_supervisor(m.Relaunch(0, {}, job=[*view.spec.components]))
         elif waited and not pairs:  # No shard has served in this generation, so it can go on.
             self.stay()
 

@@ -63,6 +63,8 @@ class BrokerRecord(Struct):
     was_slow: Slowness = ""
     spells: int = 0
     """How often this life has been found slow."""
+    has_new_command: bool = False
+    """Whether this life is known not to have been started by the same command as the last."""
 
     @property
     def given_up(self) -> bool:
@@ -135,6 +137,10 @@ class Membership:
             return False
         return card.started < record.card.started
 
+    def is_new_command(self, card: BrokerInfo) -> bool:
+        record = self.known.get(card.name)
+        return card.command not in ("", record.card.command if record else "")
+
     def enlist(self, peer: Peer, enlist: m.RegisterBroker, generation: int) -> Broker | None:
         """None if a later life has taken the broker's name."""
         card = enlist.card
@@ -145,7 +151,9 @@ class Membership:
         if record is None or record.card.life != card.life:
             self._arriving.add(card.life)
             past = [*record.past[-7:], record.card.life] if record else []
-            record = self.known[card.name] = BrokerRecord(card, generation, past=past)
+            is_new = self.is_new_command(card)
+            record = BrokerRecord(card, generation, past=past, has_new_command=is_new)
+            self.known[card.name] = record
             self.slow.pop(card.name, None)
         record.card = card  # It may have gained or lost a seat.
         self._records.write(f"broker/{card.name}", record)

@@ -69,6 +69,8 @@ class Stopping:
         """The lives that have been seen to vote. One slow answer of etcd's takes no record away."""
         self.untold: set[str] = set()
         """The shards whose replays cannot be compared, which the next job will let pass."""
+        self.told: set[str] = set()
+        """The brokers that are known to have heard of the stop."""
         self.over = self._lost = self._has_lingered = False
         self.failure: Failure | None = None
 
@@ -78,6 +80,12 @@ class Stopping:
             self._lost = request.failed not in ("", machine)
             self.request, self._began = request, self._brokers.ticks
         self._brokers.changed = True
+
+    def is_of_next_job(self, card: BrokerInfo) -> bool:
+        """Whether its machine has ended this job already. It tries again until the others have."""
+        run = self._view.run
+        has_heard = card.name in self.told or (self.over and not self.lingers())
+        return run.stopping and has_heard and self._brokers.is_new_command(card)
 
     def flushed(self, broker: Broker, flushed: m.Flushed) -> None:
         self._flushed[broker.holder.life, flushed.shard] = flushed.log_index
@@ -148,7 +156,7 @@ class Stopping:
             self.failure = Failure("NotSaved", text)
         elif failure := loss(placements):
             self.failure = failure
-        elif voteless := self._voteless():
+        elif (voteless := self._voteless()) and not run.finished:  # As if it were absent.
             text = (
                 f"The run has stopped with all its steps on two disks, but the seed {voteless[0]} "
                 "has not rejoined etcd, and may lack the coordinator's records. Keep the other "
@@ -159,7 +167,9 @@ class Stopping:
             self.failure = Failure(
                 "NotSaved", f"{self.failure.text} {text}" if self.failure else text
             )
-        if not self.failure:
+        if self.failure and self.lingers():  # That machine may yet show its copy.
+            self.over, self.failure = False, None
+        elif not self.failure:
             self._publish("run", replace(run, saved_in=run.generation))
 
     def _uncompared(self) -> str:

@@ -49,6 +49,8 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
     """The user's etcd, if any."""
     share: str = ""
     domain: str = ""
+    command: str = ""
+    """As on its card."""
     keeper: int = 0
     """Its parent's pid, if that is to stop it when their standard input ends."""
     supervisor: int = 0
@@ -87,6 +89,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
                 store=store,
                 share=self.share,
                 domain=self.domain,
+                command=self.command,
                 terms=_terms(folder),
                 ended=ended,
                 grace=self.grace,

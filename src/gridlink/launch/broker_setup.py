@@ -22,6 +22,7 @@ from gridlink.launch.ownership import refuse_entangled_copy, require_own
 from gridlink.launch.resume import begin_job, refuse_memory_only, refuse_unchecked, resumed
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder, RunManifest
+from gridlink.wire.identity import new_id
 
 SHORTEST_TOKEN = 16
 LONGEST_TOKEN = 256
@@ -62,7 +63,7 @@ def settle(
             if folder.store_file.exists():
                 raise ConfigError(f"{folder.path} holds a run that was started without --seeds.")
             refuse_entangled_copy(folder, bool(config.etcd))
-            config = locate(config, seeds)
+            config = replace(locate(config, seeds), command=new_id())
             if not own_machine and all(is_loopback(split_address(seed)[0]) for seed in seeds):
                 refuse_memory_only(run)
             manifest = RunManifest(run=resumed(run, folder, not config.seed), seeds=list(seeds))

@@ -97,6 +97,8 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
     """The rack or blade with which its machine may fail, if that is known."""
     voter: Voter | None = None
     """If it can be given a seat in the run's own etcd."""
+    command: str = ""
+    """Random, and the same in all the lives that one `gridlink broker --seeds` starts."""
 
     @property
     def holder(self) -> Holder:

@@ -15,6 +15,7 @@ from msgspec import Struct
 
 UNNAMED = "unnamed-"
 """With a random end, it stands for the run of a disk that was copied before it was stamped."""
+_LOCAL = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs"}
 _LARGEST_MANIFEST = 64 << 20
 
 
@@ -96,7 +97,11 @@ def _home_of(place: Path) -> Home:
 
 
 def _same_folder(one: Path, other: Path) -> bool:
-    """Two mounts of one network file system are different devices, so those are not compared."""
+    """Two mounts of one network file system are different devices. Two local ones are clones."""
     first, second = one.stat(), other.stat()
-    same_times = first.st_ctime_ns == second.st_ctime_ns
-    return first.st_ino == second.st_ino and (first.st_dev == second.st_dev or same_times)
+    if first.st_ino != second.st_ino or first.st_dev == second.st_dev:
+        return first.st_ino == second.st_ino
+    from gridlink.util.mounts import mounts_of
+
+    local = [mount for mount in mounts_of([one, other]).values() if mount.kind in _LOCAL]
+    return first.st_ctime_ns == second.st_ctime_ns and len(local) < 2

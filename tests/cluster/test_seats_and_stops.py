@@ -1,0 +1,153 @@
+"""The coordinator's choice of voters, and whom its stop waits for, without processes."""
+
+import os
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from gridlink.cluster.election import Candidate
+from gridlink.cluster.membership import TICK, Membership
+from gridlink.cluster.recovery.voters import Voters
+from gridlink.cluster.stopping import Stopping
+from gridlink.util import mounts
+from gridlink.wire import identity
+from gridlink.wire import messages as m
+from gridlink.wire.folder import BrokerInfo
+from gridlink.wire.records import DiskState, Placement, RunRecord
+from gridlink.wire.report import Health
+from gridlink.wire.seating import Seating, Voter
+from tests.cluster.seeds import eventually
+from tests.cluster.test_etcd_member import seeds, unstarted  # noqa: F401
+
+
+class Cluster:
+    def __init__(self, domains, **run):
+        records, self.seating = Mock(load=lambda *_: {}, after=lambda act: act()), Seating()
+        run = RunRecord(identity=identity.Identity("run"), **run)
+        self.view = SimpleNamespace(run=run, placements={}, spec=SimpleNamespace(lost=60))
+        self.brokers, self.domains = Membership(records), domains
+        self.voters = Voters(self.view, self.brokers, records, lambda: self.seating, True)
+        self.stopping = Stopping(self.view, records, self.brokers, Mock())
+        self.all = [self.enlist(index) for index in range(len(domains))]
+
+    def card(self, index, life=1, command="first"):
+        name, domain = f"m{index}", self.domains[index]
+        card = BrokerInfo(name=name, life=10 * life + index, address="", machine=name)
+        voter = Voter(name, name, index if index < 3 else None)
+        return replace(card, voter=voter, domain=domain, share=f"{index}/6", command=command)
+
+    def enlist(self, index, life=1):
+        card = self.card(index, life)
+        health = Health(votes=bool(self.seating.tenure(card.voter)) or None)
+        broker = self.brokers.enlist(Mock(), m.RegisterBroker(card, {}, health, ""), 1)
+        self.brokers.admit(broker)
+        broker.stored = self.view.run.stopping
+        return broker
+
+    def settle(self, seconds=0):
+        """Gives the voters' domains."""
+        self.brokers.ticks += round(seconds / TICK)
+        while self.voters.is_unsettled():
+            self.voters.review(True)
+            before, live = self.seating, self.brokers.live()
+            self.seating = live[0].peer.send.call_args.args[0].seating
+            assert sum(a != b for a, b in zip(before.since, self.seating.since, strict=True)) == 1
+            for broker in live:
+                tenure = self.seating.tenure(self.brokers.known[broker.holder.name].card.voter)
+                broker.health = Health(votes=bool(tenure) or None)
+        return sorted(
+            self.domains[b.holder.life % 10] for b in self.brokers.live() if b.health.votes
+        )
+
+    def stop_is_over(self, seconds):
+        self.brokers.ticks += round(seconds / TICK)
+        self.stopping.finish()
+        return self.stopping.over
+
+
+def test_a_rack_that_has_been_away_gets_a_seat_back():
+    cluster = Cluster("abcabc")
+    for index in 2, 5:
+        cluster.brokers.closed(cluster.all[index].peer)
+    assert len(away := cluster.settle(31)) == 3 and "c" not in away
+    cluster.enlist(2, life=2)
+    assert cluster.settle() == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize(("domains", "voting"), [("aaabc", "abc"), ("aaabb", "aaa")])
+def test_seats_are_spread_one_at_a_time_and_only_if_that_parts_them_all(domains, voting):
+    assert Cluster(domains).settle(5) == [*voting]
+
+
+@pytest.mark.parametrize("rejoins", [True, False])
+def test_a_finished_job_waits_for_a_late_voter_and_does_not_fail_for_it(rejoins):
+    cluster = Cluster("abc", stopping=True, finished=True)
+    cluster.all[0].health = Health(votes=False)
+    assert not cluster.stop_is_over(1)
+    cluster.all[0].health = Health(votes=rejoins)
+    assert cluster.stop_is_over(1 if rejoins else 60) and not cluster.stopping.failure
+
+
+@pytest.mark.parametrize("wakes", [True, False])
+def test_a_holder_that_is_paused_as_the_job_ends_may_still_show_its_copy(wakes):
+    cluster = Cluster("abc", stopping=True, finished=True)
+    sound, paused = holders = cluster.all[:2]
+    complete = sound.holder, paused.holder
+    cluster.view.placements["m0"] = Placement(shard="m0", generation=1, complete=complete)
+    for holder in holders:
+        holder.disks = {"m0": DiskState((1, 1), {})}
+    paused.silent, paused.stored = True, False
+    cluster.stop_is_over(0), cluster.stop_is_over(8)
+    paused.silent, paused.stored = not wakes, wakes
+    assert cluster.stop_is_over(1 if wakes else 60) and bool(cluster.stopping.failure) != wakes
+
+
+def test_a_machines_next_command_is_kept_out_of_the_job_that_is_stopping():
+    cluster = Cluster("abc", stopping=True, finished=True)
+    assert cluster.stop_is_over(1)
+    assert cluster.stopping.is_of_next_job(cluster.card(0, 2, "second"))
+    assert not cluster.stopping.is_of_next_job(cluster.card(0, 2))
+
+
+def test_a_seed_that_has_found_the_store_slow_gives_the_coordinator_longer():
+    clock, pulse = SimpleNamespace(now=0.0), msgpack.encode((1, msgpack.encode((1, "m1", 1)), 0))
+
+    def slow_swap(*_):
+        clock.now += 1.5
+        return False
+
+    store = Mock(get=lambda _: pulse, swap=Mock(side_effect=slow_swap))
+    env = Mock(now=lambda: clock.now, work=lambda _pool, job, done, _failed: done(job()))
+    candidate = Candidate(env, Mock(lost=60), Cluster("a").card(0), store, {}, Seating, 0)
+    for beat in range(1, 6):  # The coordinator's pulse takes 3 s.
+        for _ in range(3):
+            clock.now += 1
+            candidate._poll()
+        pulse = pulse[:-1] + bytes([beat])
+    assert store.swap.call_count == 1
+
+
+@pytest.mark.parametrize(("kind", "is_same"), [("nfs4", True), ("ext4", False)])
+def test_a_cloned_volume_is_not_a_second_mount(monkeypatch, kind, is_same):
+    folders = [
+        Mock(stat=Mock(return_value=Mock(st_ino=7, st_dev=n, st_ctime_ns=9))) for n in (1, 2)
+    ]
+    table = dict.fromkeys(folders, mounts.Mount(os.sep, kind, []))
+    monkeypatch.setattr(mounts, "mounts_of", lambda _: table)
+    assert identity._same_folder(*folders) == is_same
+
+
+def test_three_sound_disks_all_resume_and_none_is_erased(seeds):  # noqa: F811
+    """A third that is frozen for the whole roll call cannot tell, and rejoins as a learner."""
+    seeds.write("key", b"kept")
+    members = seeds.members()
+    seeds.kill(0, 1, 2)
+    first, second, third = sorted(range(3), key=lambda index: -seeds.marked_revision(index))
+    seeds.start(third)
+    eventually(lambda: "waiting for" in seeds.log(third))
+    seeds.start(first, second)
+    seeds.serving(0, 1, 2)
+    assert seeds.members() == members and seeds.read(third) == {"key": b"kept"}

@@ -1,0 +1,138 @@
+"""A seat moves by a commit in the one store, and no leftover disk undoes that."""
+
+import shutil
+
+import pytest
+
+import gridlink
+from gridlink.client import admin
+from gridlink.wire.folder import RunFolder
+from tests.cluster.seeds import etcd_or_skip, lone_etcd
+from tests.harness import PATIENCE, results, wait_until
+from tests.launch import moved_voters
+from tests.launch.runs import coupled, free_seeds, start_machine
+from tests.launch.test_identity_apart import Job as Brokers
+from tests.launch.test_identity_apart import start
+from tests.launch.test_lost_quorum import Seeded, seeded  # noqa: F401
+from tests.launch.test_voters import Job, voters
+from tests.runs import stored
+from tests.runs.stories import GRID, pair, put, read
+
+
+@pytest.fixture(autouse=True)
+def _etcd():
+    etcd_or_skip()
+
+
+def racks(run, seeds, *indices, options=lambda index: ()):
+    """The seeds are in one rack."""
+    return [
+        start_machine(run, seeds, i, f"{i}/5", "--domain", "aaabc"[i], *options(i))
+        for i in indices or range(5)
+    ]
+
+
+def test_a_run_with_an_etcd_of_the_users_gives_nobody_a_seat(start_run, tmp_path):
+    run = start_run(coupled(), up=False)
+    with lone_etcd(tmp_path) as url:
+        results(racks(run, free_seeds(), options=lambda index: ("--etcd", url) * (index < 3)))
+
+
+def test_what_was_recorded_before_the_last_machine_came_outlasts_the_spread(start_run):
+    text = coupled() + '[components.viewer]\nranks = 1\ninputs.sea = "ocean.state"\n'
+    run, seeds = start_run(text, up=False), free_seeds()
+    (run.path / "hold-ocean-0").touch()
+    racks(run, seeds, 0, 1, 2, 3)
+    folder = RunFolder(run.path / "disk0")
+    wait_until(lambda: folder.card("m0"))
+    admin.detach(folder, "viewer", PATIENCE)
+    racks(run, seeds, 4)
+    wait_until(lambda: any(run.path.glob("*.held")))
+    assert voters(folder.path) == {"m0", "m3", "m4"}
+    assert [c.name for c in admin.status(folder, PATIENCE).components if c.detached] == ["viewer"]
+
+
+def test_a_leftover_folder_is_named_and_leaves_no_trace_in_a_new_run(start_run):
+    run = start_run(coupled().replace("60s", "30s"), up=False)
+    results(racks(run, free_seeds()))
+    for index in range(4):
+        shutil.rmtree(run.path / f"disk{index}")
+    machines = racks(run, free_seeds())
+    assert all(machine.wait() for machine in machines)
+    assert "disk4/data/m4" in machines[0].output
+    shutil.rmtree(run.path / "disk4")
+    results(racks(run, free_seeds()))
+
+
+def test_a_drained_voters_seat_has_a_vote_again_when_the_command_returns(seeded):  # noqa: F811
+    admin.drain(RunFolder(seeded.folder(4)), "m0")
+    assert seeded.brokers[0].wait() == 0
+    seeded.kill(1)
+    with seeded.join("ocean") as ocean, seeded.join("air") as air:
+        put(ocean, 20), ocean.checkpoint(30)
+        read(air, 0, 10, 20)
+
+
+def test_voters_may_be_listed_as_seeds_in_other_places_than_their_seats(seeded):  # noqa: F811
+    folder, run = RunFolder(seeded.folder(4)), seeded.run
+    for name in "m1", "m0":
+        admin.drain(folder, name)
+    admin.stop(folder)
+    results(seeded.brokers.values())
+    port = free_seeds().rpartition(":")[2]
+    seeded.seeds = ",".join(f"127.0.0.{index + 1}:{port}" for index in (3, 4, 2))
+    seeded.start(2, 3, 4)
+    with gridlink.join("air", grid=GRID, run=run.path / "disk4") as air:
+        read(air, 0, 10)
+
+
+def test_a_voter_of_an_undone_job_does_not_undo_the_restore(start_run):
+    run = start_run(pair(ocean={"checkpoint_every": 10}, max_behind=8), up=False)
+    disks = [run.path / f"disk{index}" for index in range(3)]
+    for machines, t in (3, 0), (4, 10):
+        job = Brokers(run, machines)
+        job.folder = RunFolder(disks[2])
+        if t:
+            admin.drain(job.folder, "m0")
+        with job.join("ocean", 2) as ocean:
+            put(ocean, t), ocean.checkpoint(t + 10)
+        job.stop()
+        for disk in () if t else disks:
+            shutil.make_archive(disk, "tar", disk)
+    for disk in disks:
+        shutil.rmtree(disk)
+        shutil.unpack_archive(backup := disk.with_suffix(".tar"), disk)
+        backup.unlink()
+    seeds = free_seeds()
+    brokers = {index: start(run, seeds, index) for index in (3, 0, 1, 2)}
+    wait_until(lambda: job.folder.card("m2").pid == brokers[2].pid)
+    assert voters(disks[2]) == {"m0", "m1", "m2"}
+    with job.join("ocean", 2) as ocean:
+        assert (ocean.restart_time, ocean.next_time("out")) == (10, 10)
+
+
+def from_the_release(story, start_run, tmp_path):
+    def start(text, up=False):
+        stored.unpack("moved_voters_0.6.0.tar.xz", unpacked := tmp_path / "unpacked")
+        path = (unpacked / story).rename(tmp_path / "run0")
+        shutil.rmtree(unpacked)
+        shutil.copy(path / "disk1/token", path / "secret")
+        return start_run(moved_voters.portable(path, text), up=up)
+
+    return start
+
+
+def test_a_run_whose_voters_0_6_0_spread_goes_on(start_run, tmp_path):
+    job = Job(from_the_release("spread", start_run, tmp_path))
+    assert job.voters() == {"m0", "m3", "m7"}
+    (job.run.path / "hold-ocean-6").unlink()
+    results(job.machines.values())
+    assert (job.run.path / "ocean.0.reads").read_text().split() == [*map(str, range(4, 12))]
+
+
+def test_a_run_in_which_0_6_0_replaced_a_voter_goes_on(start_run, tmp_path):
+    brokers = Seeded(from_the_release("replaced", start_run, tmp_path)(moved_voters.REPLACED))
+    assert voters(brokers.folder(4)) == {"m1", "m2", "m3"}
+    with brokers.join("ocean") as ocean, brokers.join("air") as air:
+        assert ocean.restart_time == 20
+        read(air, 0, 10)
