@@ -1,6 +1,7 @@
 """New broker commands are a new job, which inherits neither the last one's closes nor its end."""
 
 import signal
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -9,11 +10,14 @@ import gridlink
 from gridlink.client import admin
 from gridlink.launch.strays import send
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.messages import GetLackingCuts
+from gridlink.wire.records import Placement
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, wait_until
 from tests.launch.runs import MODEL, free_seeds, start_machine
 from tests.launch.test_identity_apart import Job
-from tests.runs.stories import globe
+from tests.runs.stories import GRID, exchange, globe, pair, table
+from tests.runs.test_closes_before_a_power_cut import begin_supervised_job, cut_power
 
 TEXT = f"""
 run.end = 100
@@ -53,3 +57,25 @@ def test_plain_brokers_after_a_power_cut_know_neither_the_old_end_nor_the_old_cl
         with pytest.raises(gridlink.GridlinkError) as raised:
             link.get("sea", 5, timeout=9)
         assert not isinstance(raised.value, gridlink.EndOfStream)
+
+
+def test_nor_does_up_know_the_old_close_if_the_supervisors_lock_was_removed(start_run):
+    run = start_run(table("timeouts", lost=4) + pair(), simulate_machines=False)
+    begin_supervised_job(run)
+    ocean, air = (run.join(name, grid=GRID) for name in ("ocean", "air"))
+    exchange(ocean, air, 0, 10)
+    ocean.close()
+    cut_power(run, [air])
+    air = run.up().join("air", grid=GRID)
+    with pytest.raises(gridlink.GridlinkError) as raised:
+        for t in range(air.next_time("ocean"), 30, 10):
+            air.get("ocean", t, timeout=7)
+    assert not isinstance(raised.value, gridlink.EndOfStream)
+
+
+def test_a_rewind_names_the_broker_that_a_shard_waits_for(start_run, monkeypatch):
+    folder = start_run(pair()).folder
+    placements = {"m2": Placement(shard="m2", generation=1, awaits=("m2",))}
+    monkeypatch.setattr(admin, "browse", lambda *_: SimpleNamespace(placements=placements))
+    with pytest.raises(gridlink.Timeout, match="gridlink drain m2 --lost"):
+        admin._ask_shard(folder, placements, GetLackingCuts("m2", 0), 0.1)

@@ -85,7 +85,9 @@ def up(
             if not running:
                 _abandon_start(folder, isinstance(error, KeyboardInterrupt))
             raise
-        if not running and locks.was_supervised(folder):  # That job is over, and so are its closes.
+        if not (
+            running or locks.supervised(folder)
+        ):  # The last job is over, and so are its closes.
             admin.tell(folder, Relaunch(1, {}, job=[*run.components]), START_TIMEOUT)
 
 

@@ -121,10 +121,6 @@ def supervised(folder: RunFolder) -> bool:
     return False
 
 
-def was_supervised(folder: RunFolder) -> bool:
-    return (folder.path / "run.lock").exists() and not supervised(folder)
-
-
 def require_shared_locks(folder: RunFolder) -> None:
     """For a folder with the coordinator's store, which a job on another node might use too."""
     mount = mounts_of([folder.path]).get(folder.path)
