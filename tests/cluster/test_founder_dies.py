@@ -31,7 +31,7 @@ def test_the_emptied_seeds_do_not_go_on_from_a_part_of_the_records(seeds):  # no
         seeds.empty(index)
     seeds.start(0, 1, 2)
     eventually(lambda: "cannot resume" in seeds.log(2))
-    ask_to_found(seeds.disk(2) / "etcd")
+    ask_to_found(seeds.disk(2) / "etcd", may_lag=False)
     eventually(lambda: len(seeds.family(2)) == 3)
     founder = seeds.family(2)
     while not (has_a_part(seeds, 0) or has_a_part(seeds, 1)):

@@ -77,7 +77,7 @@ def test_brokers_that_outlived_the_seeds_may_have_been_cut_off_so_recover_asks(s
     seeded.start(0, 1, 2)
     refused = cli("recover", "--dir", seeded.folder(4))
     assert refused.returncode and "restart ocean at t=20" in refused.stderr, refused
-    seeded.kill(3, 4)
+    seeded.kill(*range(5))
     for link in (*links, air):
         link.abort()
     seeded.start(*range(5))

@@ -111,7 +111,7 @@ def test_recover_gives_the_seats_of_lost_voters_back_to_the_seeds(start_run, los
     before = survivor.card(f"m{index}")
     job.start()
     wait_until(lambda: survivor.card(f"m{index}") != before)
-    recovery = cli("recover", "--dir", survivor.path)
+    recovery = cli("recover", "--dir", survivor.path, *["--go-back"] * (7 in lost))
     assert recovery.returncode == 0, recovery.stderr
     job.finish()
 

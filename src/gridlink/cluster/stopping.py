@@ -71,6 +71,8 @@ class Stopping:
         """The shards whose replays cannot be compared, which the next job will let pass."""
         self.told: set[str] = set()
         """The brokers that are known to have heard of the stop."""
+        self._saved_before = view.run.saved_in
+        """The last generation whose stop an earlier coordinator completed."""
         self.over = self._lost = self._has_lingered = False
         self.failure: Failure | None = None
 
@@ -84,7 +86,8 @@ class Stopping:
     def is_of_next_job(self, card: BrokerInfo) -> bool:
         """Whether its machine has ended this job already. It tries again until the others have."""
         run = self._view.run
-        has_heard = card.name in self.told or (self.over and not self.lingers())
+        is_old = self._saved_before == run.generation
+        has_heard = is_old or card.name in self.told or (self.over and not self.lingers())
         return run.stopping and has_heard and self._brokers.is_new_command(card)
 
     def flushed(self, broker: Broker, flushed: m.Flushed) -> None:
