@@ -50,7 +50,7 @@ def preview(run: RunSpec, folder: RunFolder, remask: bool = False) -> Iterator[s
     yield from edit.gaps
     if saved := [name for name, spec in before.components.items() if spec.outputs]:
         yield f"The saved steps of {', '.join(saved)} are served once their ranks join again."
-    for consumer in after.components:
+    for consumer in (name for name in after.components if name not in edit.detached):
         olds = inputs_of(before.components, consumer) if consumer in before.components else {}
         for name, new in inputs_of(after.components, consumer).items():
             if name not in olds or new.first != olds[name].first:

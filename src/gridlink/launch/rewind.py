@@ -90,6 +90,10 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
         source = earlier or stored_run
         try:
             shutil.rmtree(draft.path, ignore_errors=True)
+            if place.exists():  # The draft replaces it, with its mode, group and attributes.
+                draft.path.mkdir(0o700)
+                shutil.chown(draft.path, group=place.stat().st_gid)
+                shutil.copystat(place, draft.path)
             run = Edit(source.view.spec, source, Joins()).write(draft, keeps_earlier=False)
             draft.create(replace(manifest, run=run, seeds=[]))
             map_digests.copy(source.folder, draft)

@@ -49,8 +49,12 @@ class Edit:
         self._view = view = stored_run.view
         self._cuts = sorted({*view.cuts()} - stored_run.lacking_cuts())
         self._level = level = Level(stored_run, run, not joins.cells, same_masks=not any(joins))
-        self._retiming = Retiming(level, edited(view.spec, run, progress(level)))
+        self._retiming = Retiming(level, edited(level.stored, run, progress(level)))
         self.gaps, wired = self._retiming.gaps, couplings(self._retiming.run.components)
+        self.detached = {name for name in level.known if view.components[name].detached}
+        for key in sorted(wired.keys() - couplings(view.spec.components).keys()):
+            if (name := wired[key].consumer) in self.detached:
+                self.gaps.append(f"{key} gets no reads, since {name} is detached. Rename {name}.")
         self._unedited = couplings(with_gains(with_settings(view.spec, run), run).components)
         self._feeds = {
             key: self._kept(old, wired[key])

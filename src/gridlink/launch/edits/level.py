@@ -8,6 +8,8 @@ those of a mere reader that a rewind has left apart, in an input that the edit l
 from collections.abc import Collection, Iterable
 from itertools import product
 
+from msgspec.structs import replace
+
 from gridlink.broker.planning.weights_report import first_wanted
 from gridlink.broker.state.rank_state import RankState
 from gridlink.broker.state.shard_state import output_name
@@ -43,7 +45,13 @@ class Level:
         self._same_masks = same_masks
         self.stored_run, self.run, self._same_cells = stored_run, run, same_cells
         self._view = view = stored_run.view
-        self.known = [name for name in run.components if name in view.spec.components]
+        renewed = set() if run is view.spec else stored_run.namesakes() & run.components.keys()
+        if putting := [name for name in renewed if view.specs[name].outputs]:
+            raise ConfigError(f"{min(putting)} is an earlier component of that name, and detached.")
+        staying = {n: spec for n, spec in view.spec.components.items() if n not in renewed}
+        self.stored = replace(view.spec, components=staying)
+        """The run as it was, without the components that only share their names with new ones."""
+        self.known = [name for name in run.components if name in staying]
         for name in self.known:
             if view.components[name].registration == "sealed" and not stored_run.has_joined(name):
                 raise ConfigError(

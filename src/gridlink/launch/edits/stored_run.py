@@ -109,9 +109,15 @@ class StoredRun:
 
     def detached_ranks(self, component: str, ranks: int) -> frozenset[int]:
         """If it goes on with so many ranks."""
-        views = (v for v in (self.view, self._later) if component in v.spec.components)
+        views = (v for v in (self._later, self.view) if component in v.spec.components)
         same = (v.components[component] for v in views if v.specs[component].ranks == ranks)
-        return frozenset[int]().union(*(record.detached_ranks for record in same))
+        return next((record.detached_ranks for record in same), frozenset())
+
+    def namesakes(self) -> set[str]:
+        """The detached components whose names a later edit has given to new ones."""
+        names = self.view.spec.components.keys() & self._later.spec.components.keys()
+        detached = {name for name in names if self.view.components[name].detached}
+        return {name for name in detached if not self._later.components[name].detached}
 
     def lacking_cuts(self) -> set[int]:
         """Those from which a consumer could not go on."""
