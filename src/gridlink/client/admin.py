@@ -38,6 +38,8 @@ from gridlink.wire.status import Status
 
 log = logging.getLogger(__name__)
 
+_WAYS = 5
+"""To a holder: the direct one, and tunnels."""
 _SECOND_OPINION = 0.5
 """After this long without an answer, another broker is asked too."""
 _PATIENCE = 5.0
@@ -403,8 +405,9 @@ def _ask_shard(
     """A shard drops what is sent to an epoch that has ended, so it is followed if it moves.
 
     `placements` is brought up to date meanwhile, so that the next shard is asked where it is.
+    A holder that answers no ping is also asked by way of other brokers.
     """
-    asked = 0
+    asked = tries = 0
     with calling(folder) as caller:
         for attempt in caller.attempts(timeout, _SECOND_OPINION, pause=_SECOND_OPINION):
             if attempt > 1:
@@ -414,9 +417,14 @@ def _ask_shard(
                 return None
             early = None if isinstance(request, m.Inspect) else placement.source
             holder = placement.near if placement.active else early
-            if holder and (placement.epoch > asked or not caller.open):
-                asked = placement.epoch
-                caller.send(holder.address, msgspec.structs.replace(request, epoch=asked))
+            if holder and (placement.epoch > asked or not (caller.open and caller.is_heard)):
+                tries, asked = tries + 1 if placement.epoch == asked else 0, placement.epoch
+                others = (each.address for p in placements.values() for each in p.holders)
+                seeds = folder.seeds(folder.manifest()) if tries else []
+                ways = [*dict.fromkeys([holder.address, *seeds, *others])][:_WAYS]
+                way = ways[tries % len(ways)]
+                tunnel = [m.Tunnel(holder.life, request.shard)] * (way != holder.address)
+                caller.send(way, msgspec.structs.replace(request, epoch=asked), [*tunnel, m.Ping()])
     if caller.reply is not None:
         return caller.body
     cause = f": {not_back(awaits)}" if (awaits := placements[request.shard].awaits) else ""

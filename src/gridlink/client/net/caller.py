@@ -1,7 +1,7 @@
 """One question from a command to the brokers, repeated until one of them answers."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import count
 
@@ -20,20 +20,24 @@ class Caller:
         self._connections: list[Connection] = []
         self.reply: m.Reply | None = None
         self.body: Body | None = None
+        self.is_heard = False
+        """Whether a ping has been answered since the last sending."""
 
     @property
     def open(self) -> bool:
         """Whether the last broker asked may still answer."""
         return bool(self._connections) and not self._connections[-1].closed
 
-    def send(self, address: str, message: m.Message) -> None:
+    def send(self, address: str, message: m.Message, first: Sequence[m.Message] = ()) -> None:
         self._connections = [
             connection for connection in self._connections if not connection.closed
         ]
         if isinstance(message, m.Command):
             message.run_id = self._poller.run_to_greet()
         self._connections.append(self._poller.dial(address, self._receive))
-        self._connections[-1].send(message)
+        self.is_heard = False
+        for each in (*first, message):
+            self._connections[-1].send(each)
 
     def wait(self, seconds: float) -> bool:
         end = time.monotonic() + seconds
@@ -69,6 +73,7 @@ class Caller:
         return False
 
     def _receive(self, _: Connection, message: m.Message | None, body: Body | None) -> None:
+        self.is_heard |= isinstance(message, m.Pong)
         if isinstance(message, m.Reply) and self.reply is None:
             self.reply, self.body = message, body
 
