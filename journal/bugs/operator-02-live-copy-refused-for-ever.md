@@ -10,13 +10,15 @@ and `rewind` gave 0 and mended nothing.
 **Cause.** Records that lacked a checkpoint were mended only where machines share no folder. In the other order, no disk had
 reached the checkpoint on record, and `rewind` chose that very cut.
 
-**Fix.** Records of the same job are mended from the disks. A cut that some shard has not reached counts as lacking. A copy
-goes back to the cut before at its first start. In the run's own folder that takes a `rewind`, since the missing steps might
+**Fix.** At a copy's first start, its records are mended from its disks, or it goes back to the last cut that all shards have
+reached. In the run's own folder old records are still refused, and old steps take a `rewind`, since what is missing might
 yet be put back.
 
-**Cost.** Records from earlier in a job that crashed, put back over its later steps, are now mended and no longer refused.
-Those from before a `down`, a move of a shard or a later job still are.
+**Cost.** A copy is known by its folder's inode, or by files that all have older dates than their last change. One that is
+put into the very same folder without its dates counts as the run itself. A copy during which a shard moved, or the job
+stopped, is still refused.
 
 **Test.** The last two of tests/runs/test_backups_of_many_moments.py.
 
-**What failed.** The placement's `floor` was the first suspect for the second order. It was `Placer._usable`.
+**What failed.** Mending in the coordinator, for any folder, let in a backup that was put over later steps, as
+test_old_records.py showed. The placement's `floor` was the first suspect for the second order. It was `Placer._usable`.

@@ -80,14 +80,21 @@ def goes_on_from(run):
 
 
 @pytest.mark.parametrize("before, after, time", [(RECORDS, STEPS, 80), (STEPS, RECORDS, 40)])
-def test_a_copy_of_a_live_run_goes_on_from_the_steps_that_it_has(story, before, after, time):
+@pytest.mark.parametrize("how", ["rm -r run && mv backup run", "rm -r run/* && cp -a backup/* run"])
+def test_a_copy_of_a_live_run_goes_on_from_the_steps_that_it_has(story, before, after, time, how):
     copy_around_a_checkpoint(run := story(pair(CUTS, CUTS), **ON_ONE_MACHINE), before, after)
-    assert goes_on_from(restore(run)) == time
+    subprocess.run(how, shell=True, cwd=run.path, check=True)
+    assert goes_on_from(run) == time
 
 
 def test_in_the_runs_own_folder_only_a_rewind_gives_up_the_later_checkpoint(story):
     copy_around_a_checkpoint(run := story(pair(CUTS, CUTS), **ON_ONE_MACHINE), STEPS, RECORDS)
-    subprocess.run("rm -r run/* && cp -a backup/* run", shell=True, cwd=run.path, check=True)
+    subprocess.run(
+        "rm -r run/data run/cluster.* && cp -r backup/data backup/cluster.* run",
+        shell=True,
+        cwd=run.path,
+        check=True,
+    )
     with pytest.raises(DataLost, match="gridlink rewind"):
         run.up().link("ocean")
     with pytest.raises(NotSaved):

@@ -44,7 +44,7 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
             if manifest.format < WITH_CHANGEOVERS:
                 refuse_half_planned(manifest.run, folder, cut)
             folder.create(manifest)
-        stored_run.store_rewind(cut)
+        stored_run.store(cut)
         return cut, lines
 
 

@@ -16,10 +16,9 @@ from gridlink.config.edits.effects import other_edits, refuse_at_sight
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks, map_digests
-from gridlink.launch.edits import earlier_states, folders
+from gridlink.launch.edits import earlier_states, folders, live_copy
 from gridlink.launch.edits.draft import Edit, Joins
 from gridlink.launch.edits.last_edit import mend_manifest
-from gridlink.launch.edits.live_copy import go_back_to_its_steps
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder
@@ -39,9 +38,9 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
     request = widening.request(folder.path)
     joins = Joins(new_cells, new_masks, request.exists() and not locks.running(folder))
     if has_store(folder):
+        live_copy.reconcile(folder)
         mend_manifest(folder)
         earlier_states.keep_private(folder)
-        go_back_to_its_steps(folder)
         drop_taken(folder)
         refuse_earlier_carryovers(run, folder)
         stored, maps = folder.manifest().run, map_digests.rewritten(run, folder)

@@ -1,4 +1,4 @@
-"""A copy of a live run may have the record of a checkpoint, and steps from before it."""
+"""A copy of a live run may have its records and its steps from either side of a checkpoint."""
 
 import logging
 from contextlib import suppress
@@ -6,23 +6,21 @@ from contextlib import suppress
 from gridlink.cluster.rewinding import choose_cut, refuse_lost, time_text
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.launch.edits.stored_run import StoredRun, is_whole_copy
 from gridlink.wire.folder import RunFolder
 
 log = logging.getLogger(__name__)
 
 
-def go_back_to_its_steps(folder: RunFolder) -> None:
-    """Only at a copy's first start. In the run itself, the missing steps might yet be put back."""
-    home = folder.manifest().home
-    is_copy = home is not None and home.inode != folder.path.stat().st_ino
-    if not is_copy or folder.stopped_file.exists() or locks.running(folder):
+def reconcile(folder: RunFolder) -> None:
+    """Only at a copy's first start. In the run itself, what is missing might yet be put back."""
+    if folder.stopped_file.exists() or locks.running(folder) or not is_whole_copy(folder):
         return
     with suppress(ConfigError):  # The brokers then say what is wrong.
         folder.identify()
-        stored_run = StoredRun(folder)
+        stored_run, cut = StoredRun(folder), None
         if stored_run.unreached_cuts():
             refuse_lost(view := stored_run.view, stored_run.lost_shards())
             cut = choose_cut(view, None, stored_run.lacking_cuts())
-            stored_run.store_rewind(cut)
             log.warning("This copy lacks its last steps, and goes on from %s.", time_text(cut))
+        stored_run.store(cut)

@@ -18,7 +18,7 @@ from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage.changes import replay
 from gridlink.broker.storage.shard_file import Record, read_log
 from gridlink.client.joining.carryover import inherit
-from gridlink.cluster.admission import lacked_checkpoints, why_old
+from gridlink.cluster.admission import lacked_checkpoints, records_older_than, why_old
 from gridlink.cluster.changeover import reads_by_revision
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import Ranks
@@ -43,6 +43,17 @@ from gridlink.wire.body import Body, Buffer
 from gridlink.wire.carryover import ComponentCarryover, RankCarryover, load, load_component
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER, Placement
+
+
+def is_whole_copy(folder: RunFolder) -> bool:
+    """Whether its records and all its steps were copied here since its last job.
+
+    If the folder is the same, only their dates tell. A wrong no costs a refusal, and no step.
+    """
+    if (home := folder.manifest().home) and home.inode != folder.path.stat().st_ino:
+        return True
+    files = folder.store_file, *folder.data_dir("").glob("*/*.shard")
+    return all(found.st_ctime_ns > found.st_mtime_ns for found in (file.stat() for file in files))
 
 
 class StoredRun:
@@ -183,9 +194,10 @@ class StoredRun:
         for state in self.states.values():
             state.follow(self.view.run.rewinds, self.view.couplings)
 
-    def store_rewind(self, cut: int) -> None:
-        """The one call that changes the folder."""
-        records = self._mended | {"run": self.view.run.rewound(cut)}
+    def store(self, rewound_to: int | None) -> None:
+        """With the records that the disks have mended. No other call changes the folder."""
+        rewound = {} if rewound_to is None else {"run": self.view.run.rewound(rewound_to)}
+        records = self._mended | rewound
         writes = {key: msgspec.msgpack.encode(record) for key, record in records.items()}
         with closing(SqliteStore(self.folder.store_file)) as store:
             if not store.swap(LEADER, self.ballot, writes):
@@ -419,7 +431,9 @@ class StoredRun:
         ):
             raise ConfigError(refusal)
         lacked = lacked_checkpoints(self.view, {shard: log[-1].state}) if log else {}
-        for name, record in lacked.items():  # As in a copy of a live run.
+        if lacked and not is_whole_copy(self.folder):
+            raise ConfigError(records_older_than(self.folder.data_dir("")))
+        for name, record in lacked.items():
             self._mended[f"component/{name}"] = record
             self.view.set(f"component/{name}", record)
         return log
