@@ -1,5 +1,6 @@
 """SIGTERM for Open MPI's ranks themselves. Their launcher would allow them only a second."""
 
+import os
 import signal
 import sys
 from collections.abc import Collection
@@ -22,6 +23,17 @@ def find(starts: Collection[str], whole: bool) -> dict[str, list[psutil.Process]
             if is_rank and not (whole and own.get(_SIZE) != own.get(_LOCAL_SIZE)):
                 found.setdefault(own[START], []).append(process)
     return found
+
+
+def terminate(ranks: list[psutil.Process], group: int) -> None:
+    """And the scripts around their launcher, which ends by itself once they have."""
+    scripts: set[psutil.Process] = set()
+    for rank in ranks:
+        with suppress(psutil.Error, OSError):
+            above = [each for each in rank.parents() if each not in ranks][1:]
+            scripts.update(each for each in above if os.getpgid(each.pid) == group)
+    for number in (signal.SIGTERM, signal.SIGCONT):
+        send([*scripts, *ranks], number)
 
 
 if __name__ == "__main__":  # As a step on each of a Slurm job's nodes.

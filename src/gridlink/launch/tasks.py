@@ -18,7 +18,7 @@ from gridlink.client.net.discovery import ONE_RANK, RANK_VARIABLES, STARTED_BY, 
 from gridlink.config.spec import ComponentSpec
 from gridlink.launch import mpi_ranks
 from gridlink.launch.commands import starts
-from gridlink.launch.strays import START, Strays, is_alive, kill_orphans, new_start, send
+from gridlink.launch.strays import START, Strays, kill_orphans, new_start
 from gridlink.upgrade import EARLIER_GRIDS
 from gridlink.util.logs import open_log, tail
 from gridlink.wire.folder import RunFolder
@@ -192,21 +192,17 @@ class TaskProcess:
 def end(lives: Collection[TaskProcess], told: Collection[Task] = ()) -> None:
     """The ranks of the tasks that are `told` have had their SIGTERM in another way."""
     strays = Strays({life.group: life.task.rank is None for life in lives if life.signal(0)})
-    launchers = {each.start_id: each for each in lives if each.task.rank is None}
-    ranks = mpi_ranks.find([s for s in launchers if launchers[s].task not in told], whole=True)
+    launchers = (life for life in lives if life.task.rank is None and life.task not in told)
+    ranks = mpi_ranks.find([life.start_id for life in launchers], whole=True)
     for life in lives:
         if life.start_id in ranks:
-            send(ranks[life.start_id], signal.SIGTERM)
-            send(ranks[life.start_id], signal.SIGCONT)
+            mpi_ranks.terminate(ranks[life.start_id], life.group)
         elif life.task not in told:
             life.signal(signal.SIGTERM)
         life.signal(signal.SIGCONT)
     deadline = time.monotonic() + GRACE
     awaited = [life for life in lives if not life.task.doomed]
     while time.monotonic() < deadline:
-        for start in [start for start in ranks if not any(map(is_alive, ranks[start]))]:
-            del ranks[start]
-            launchers[start].signal(signal.SIGTERM)
         strays_left = strays.terminate({life.group for life in awaited})
         if not ([life for life in awaited if life.signal(0)] or strays_left):
             break
