@@ -120,7 +120,7 @@ def test_a_dead_rank_is_restarted_though_its_launcher_hangs(start_run):
                     os._exit(1)
                 note(link.get("ocean", t).time)
     """
-    run = with_reader(start_run, air, 'timeouts.lost = "15s"', command="python air.py || sleep 999")
+    run = with_reader(start_run, air, 'timeouts.lost = "30s"', command="python air.py || sleep 999")
     assert "has not exited, though rank 0 has left the run" in job(run).result()
     assert sorted(set(notes(run, "air"))) == EVERY_READ
 

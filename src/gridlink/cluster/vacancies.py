@@ -9,6 +9,7 @@ from gridlink.cluster.membership import TICK, BrokerRecord, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.placement import can_replace
 from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.config.shares import ranks_of_share
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo
 
@@ -66,7 +67,7 @@ class Vacancies:
 
         def replaceable(name: str) -> bool:
             return brokers.known[name].card.life in offer.dead or (
-                self._registry.replaceable(name) and can_replace(view, brokers, name)
+                self._can_restart(brokers.known[name].card) and can_replace(view, brokers, name)
             )
 
         patience = view.spec.lost * _VACANT
@@ -79,6 +80,17 @@ class Vacancies:
                 self._promised[share] = offer.spare, brokers.ticks
                 return m.SpareAssignment(offer.ticket, name, share, unstarted=True)
         return None
+
+    def _can_restart(self, card: BrokerInfo) -> bool:
+        """A shard keeps the name of its ranks' first machine, so it does not say who runs there.
+
+        Slurm's supervisor places the ranks itself, and knows.
+        """
+        if not (self._apart and card.machines):
+            return self._registry.replaceable(card.name)
+        run, index = self._view.spec, int(card.share.partition("/")[0])
+        ranks = ranks_of_share(run, index, card.machines)
+        return all(run.components[name].can_restart for name, _ in ranks)
 
     def why_taken(self, card: BrokerInfo) -> str:
         """A machine may come after a spare has been given its share under another name."""

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from gridlink.client import admin
 from gridlink.cluster.metadata import COMMON
+from gridlink.config.shares import ranks_of_share
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, RunStopped, Timeout
@@ -142,30 +143,24 @@ class PerMachineLauncher(Launcher):
         self._end = EndWatch(folder)
         self._leave_at = inf
         """When it ends the ranks that have not noticed a stop."""
+        self._weighed: tuple[int, set[int]] | None = None
+        """The generation and the lost lives for which it has last looked at the ranks."""
         self._next_knock = 0.0
         self._unanswered_knocks: list[float] = []
 
     def tasks(self) -> list[Task]:
-        return self._tasks_of(self._config.share)
-
-    def _tasks_of(self, share: str) -> list[Task]:
-        """Producers fill the machines in blocks. Each pure consumer is spread over all of them."""
-        blocks: dict[str, list[Task]] = {}
-        for task in super().tasks():
+        tasks = {(task.component, task.rank): task for task in super().tasks()}
+        for task in tasks.values():
             if task.rank is None:
                 raise ConfigError(
                     f"The command of {task.component} starts its own ranks, so --share cannot "
                     "deal them out. Remove it from the run file, and start it yourself."
                 )
             task.variables = {"GRIDLINK_BROKER": self._config.name}
-            produces = self.run.components[task.component].outputs
-            blocks.setdefault("" if produces else task.component, []).append(task)
-        index, count = parse_share(share)
-        return [
-            task
-            for block in blocks.values()
-            for task in block[index * len(block) // count : (index + 1) * len(block) // count]
-        ]
+        return [tasks[rank] for rank in self._ranks_of(self._config.share)]
+
+    def _ranks_of(self, share: str) -> list[tuple[str, int]]:
+        return ranks_of_share(self.run, *parse_share(share))
 
     def start(self) -> None:
         self._broker_process = BrokerProcess(self._config, self.folder)
@@ -211,11 +206,25 @@ class PerMachineLauncher(Launcher):
             self._blamed = machine
             raise MachineLost(f"The machine {machine} has not come, and no spare has either.")
 
+    def losses(self, timeout: float) -> Losses:
+        """No wait fails for a lost machine's ranks that have yet to join, as after a rewind."""
+        losses = super().losses(timeout)
+        lost = [each for each in losses.absent if each.seconds >= self.run.lost]
+        news = losses.generation, {each.card.life for each in lost}
+        if lost and news != self._weighed and not any(each.awaited for each in losses.absent):
+            status = admin.status(self.folder, self.run.lost)
+            machines = {each.card.share: each.card.machine for each in lost}
+            self._weighed = news
+            if machine := self._with_absent_ranks(status, machines):
+                self._blamed = machine
+                raise MachineLost(f"Machine {machine} is lost, and no spare has taken its place.")
+        return losses
+
     def _never_came(self, timeout: float) -> str:
-        losses = replace(admin.losses(self.folder, timeout), absent=[])
+        losses = admin.losses(self.folder, timeout)
         if not losses.unstarted or time.monotonic() < self._began + self.run.lost:
             return ""
-        return self._with_absent_ranks(admin.status(self.folder, self.run.lost), losses)
+        return self._with_absent_ranks(admin.status(self.folder, self.run.lost), _unstarted(losses))
 
     def why_leave(self, failing: bool = False) -> str:
         if not (failing and self._blamed == self._config.machine and self._broker_process.running):
@@ -239,9 +248,7 @@ class PerMachineLauncher(Launcher):
         away = (rank for rank in status.ranks if rank.state in ("absent", "lost"))
         missed = {(rank.component, rank.rank) for rank in away if rank.component not in detached}
         for each in silent:
-            if any(
-                (task.component, task.rank) in missed for task in self._tasks_of(each.card.share)
-            ):
+            if missed.intersection(self._ranks_of(each.card.share)):
                 return each
         return None
 
@@ -483,18 +490,20 @@ class PerMachineLauncher(Launcher):
         }
         lost = next((b.machine for b in unfinished if b.state == "down"), "")
         if not (lost or states - {"closed", "lost"}):
-            lost = self._with_absent_ranks(status, losses) or self._given_up(status)
+            gone = {e.card.share: e.card.machine for e in losses.absent if not e.drained}
+            lost = self._with_absent_ranks(status, _unstarted(losses) | gone) or self._given_up(
+                status
+            )
         return states, lost
 
-    def _with_absent_ranks(self, status: Status, losses: Losses) -> str:
-        """A machine that has not come, or was given up, before some rank of its had joined."""
+    def _with_absent_ranks(self, status: Status, machines: dict[str, str]) -> str:
+        """One of these, which are given by share, some of whose ranks have yet to join."""
         detached = {component.name for component in status.components if component.detached}
         ranks = (r for r in status.ranks if r.state == "absent" or r.replaced)
         absent = {(rank.component, rank.rank) for rank in ranks if rank.component not in detached}
-        machines = {share: f"with --share {share}" for share in losses.unstarted}
-        machines |= {e.card.share: e.card.machine for e in losses.absent if not e.drained}
-        for share in filter(None, machines):
-            if any((task.component, task.rank) in absent for task in self._tasks_of(share)):
+        done = {each.machine for each in status.brokers if each.drained and not each.unfinished}
+        for share in (share for share in machines if share and machines[share] not in done):
+            if absent.intersection(self._ranks_of(share)):
                 return machines[share]
         return ""
 
@@ -509,6 +518,11 @@ class PerMachineLauncher(Launcher):
             if spec and spec.command and not (record.detached or has_exited):
                 return next((m for m in down if m == rank.host), down[0])
         return ""
+
+
+def _unstarted(losses: Losses) -> dict[str, str]:
+    """A machine that has not come has no name but its share."""
+    return {share: f"with --share {share}" for share in losses.unstarted}
 
 
 def _listens(seed: str) -> bool:
