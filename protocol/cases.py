@@ -265,7 +265,14 @@ CASES = [
     Case("ahead", "ahead_by_command", "BY_ITSELF=false"),
     flaw("ahead", "checkpoint_first", REFUSED),
     flaw("ahead", "keeps_half", TWO_VERSIONS, "BY_ITSELF=false"),
-    flaw("ahead", "forgets_used", TWO_VERSIONS, "BY_ITSELF=false"),
+    flaw("ahead", "shown_unsynced", TWO_VERSIONS, "BY_ITSELF=false"),
+    flaw("ahead", "told_unsynced", REFUSED),
+    flaw("ahead", "heir_tells_all", REFUSED),
+    # Rule 19's bound on the copies
+    Case("pending", "pending", "CUTS=6"),
+    flaw("pending", "drops_oldest", LOST),
+    flaw("pending", "holds_nobody", "storage"),
+    flaw("pending", "joins_after_the_end", LOST),
     # Rule 26
     Case("backlog", "backlog", "BROKERS=4 STEPS=2"),
     Case("backlog", "longer_backlog", "BROKERS=3 STEPS=3"),
