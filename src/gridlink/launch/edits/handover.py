@@ -33,12 +33,13 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
 
     It is also done if a stand-in has asked. The job may no longer need that, and so starts without.
     """
+    if has_store(folder):
+        live_copy.reconcile(folder)
     require_own(folder)
     complete(folder)
     request = widening.request(folder.path)
     joins = Joins(new_cells, new_masks, request.exists() and not locks.running(folder))
     if has_store(folder):
-        live_copy.reconcile(folder)
         mend_manifest(folder)
         earlier_states.keep_private(folder)
         drop_taken(folder)

@@ -6,7 +6,8 @@ from contextlib import suppress
 from gridlink.cluster.rewinding import choose_cut, refuse_lost, time_text
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
-from gridlink.launch.edits.stored_run import StoredRun, is_whole_copy
+from gridlink.launch.edits.stored_run import StoredRun, was_copied
+from gridlink.launch.ownership import require_own
 from gridlink.wire.folder import RunFolder
 
 log = logging.getLogger(__name__)
@@ -14,10 +15,12 @@ log = logging.getLogger(__name__)
 
 def reconcile(folder: RunFolder) -> None:
     """Only at a copy's first start. In the run itself, what is missing might yet be put back."""
-    if folder.stopped_file.exists() or locks.running(folder) or not is_whole_copy(folder):
+    if folder.stopped_file.exists() or locks.running(folder) or folder.is_half_edited():
         return
+    if not was_copied(folder, folder.store_file):  # Opening the store would renew its date.
+        return
+    require_own(folder)
     with suppress(ConfigError):  # The brokers then say what is wrong.
-        folder.identify()
         stored_run, cut = StoredRun(folder), None
         if stored_run.unreached_cuts():
             refuse_lost(view := stored_run.view, stored_run.lost_shards())

@@ -4,6 +4,7 @@ import shutil
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from functools import cache, partial
+from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import msgspec
@@ -45,14 +46,14 @@ from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER, Placement
 
 
-def is_whole_copy(folder: RunFolder) -> bool:
-    """Whether its records and all its steps were copied here since its last job.
+def was_copied(folder: RunFolder, *others: Path) -> bool:
+    """Whether all its steps, and these other files, were copied here since its last job.
 
     If the folder is the same, only their dates tell. A wrong no costs a refusal, and no step.
     """
     if (home := folder.manifest().home) and home.inode != folder.path.stat().st_ino:
         return True
-    files = folder.store_file, *folder.data_dir("").glob("*/*.shard")
+    files = *others, *folder.data_dir("").glob("*/*.shard")
     return all(found.st_ctime_ns > found.st_mtime_ns for found in (file.stat() for file in files))
 
 
@@ -431,7 +432,7 @@ class StoredRun:
         ):
             raise ConfigError(refusal)
         lacked = lacked_checkpoints(self.view, {shard: log[-1].state}) if log else {}
-        if lacked and not is_whole_copy(self.folder):
+        if lacked and not was_copied(self.folder):
             raise ConfigError(records_older_than(self.folder.data_dir("")))
         for name, record in lacked.items():
             self._mended[f"component/{name}"] = record
