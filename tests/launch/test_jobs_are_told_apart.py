@@ -14,23 +14,32 @@ from gridlink.wire.messages import GetLackingCuts
 from gridlink.wire.records import Placement
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, wait_until
-from tests.launch.runs import MODEL, free_seeds, start_machine
+from tests.launch.runs import free_seeds, start_machine
 from tests.launch.test_identity_apart import Job
-from tests.runs.stories import GRID, exchange, globe, pair, table
+from tests.runs.stories import GRID, exchange, pair, table
 from tests.runs.test_closes_before_a_power_cut import begin_supervised_job, cut_power
 
-TEXT = f"""
+OCEAN = """
+import gridlink
+from tests.runs.stories import GRID, INDEX
+with gridlink.join("ocean", grid=GRID) as link:
+    for t in range(4):
+        link.put("state", t, {"x": INDEX * 1.0})
+    link.checkpoint(4)
+open("closed", "w")
+"""
+TEXT = """
 run.end = 100
 timeouts.lost = "6s"
 storage.durability = "disk"
 [components.ocean]
 ranks = 1
-command = "{MODEL} ocean 5"
+command = "python ocean.py"
 checkpoint_every = 4
 outputs.state = {{ every = 1, fields = ["x"] }}
 [components.viewer]
 ranks = 1
-command = "{MODEL} viewer 5"
+command = "sleep 900"
 inputs.sea = {{ from = "ocean.state", max_behind = 8 }}
 """
 
@@ -38,9 +47,9 @@ inputs.sea = {{ from = "ocean.state", max_behind = 8 }}
 def test_plain_brokers_after_a_power_cut_know_neither_the_old_end_nor_the_old_close(start_run):
     etcd_or_skip()
     run, seeds = start_run(TEXT, up=False), free_seeds()
-    (run.path / "hold-viewer-4").touch()
+    (run.path / "ocean.py").write_text(OCEAN)
     machines = [start_machine(run, seeds, index, f"{index}/3", "--for", "4s") for index in range(3)]
-    wait_until((run.path / "viewer.0.held").exists)
+    wait_until((run.path / "closed").exists)
     folder = RunFolder(run.path / "disk0")
     wait_until(lambda: any(r.state == "closed" for r in admin.status(folder, PATIENCE).ranks))
     for machine in machines:
@@ -48,14 +57,12 @@ def test_plain_brokers_after_a_power_cut_know_neither_the_old_end_nor_the_old_cl
     for machine in machines:
         machine.destroy()
     Job(run, machines=3)
-    with gridlink.join(
-        "viewer", grid=(grid := globe(12, 6)), cells=range(grid.size), run=folder.path
-    ) as link:
+    with gridlink.join("viewer", grid=GRID, run=folder.path) as link:
         assert link.run.end == 100
-        for t in range(link.next_time("sea"), 5):
+        for t in range(link.next_time("sea"), 4):
             link.get("sea", t)
         with pytest.raises(gridlink.GridlinkError) as raised:
-            link.get("sea", 5, timeout=9)
+            link.get("sea", 4, timeout=9)
         assert not isinstance(raised.value, gridlink.EndOfStream)
 
 
