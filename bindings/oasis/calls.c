@@ -33,9 +33,12 @@ int gridlink_oasis_ask(const char *routine, const char *text, const int64_t *num
     return status;
 }
 
+/* glibc lets a handler call exit again. The other handlers still run, and flush the model's files. */
 static void at_exit(int status, void *unused) {
     (void)unused;
-    gridlink_call(NULL, NULL, "at_exit", "(i)", status & 0xff);
+    int failure = 0;
+    gridlink_call(take_answer, &failure, "at_exit", "(i)", status & 0xff);
+    if (failure) exit(failure);
 }
 
 void gridlink_oasis_watch_exit(void) { on_exit(at_exit, NULL); }

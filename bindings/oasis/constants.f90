@@ -7,7 +7,8 @@ module mod_oasis_kinds
   integer, parameter :: ip_single_p = real32, ip_double_p = real64
   integer, parameter :: ip_realwp_p = real64, ip_r8_p = real64
   integer, parameter :: ip_i2_p = int16, ip_i4_p = int32, ip_i8_p = int64, ip_intwp_p = int32
-  integer, parameter :: ic_med = 64, ic_lvar = 80, ic_long = 256
+  integer, parameter :: ic_sm = 8, ic_med = 64, ic_lvar = 80, ic_lvar2 = 120, ic_long = 256
+  integer, parameter :: ic_xl = 1024, ic_xxl = 4096
   logical, parameter :: ll_single = .false.
 end module
 
@@ -24,8 +25,9 @@ module mod_oasis_parameters
   integer(ip_i4_p), parameter :: OASIS_Var_Uncpl = -1
 
   ! What a call did
-  integer(ip_i4_p), parameter :: OASIS_Ok = 0, PRISM_Ok = 0
+  integer(ip_i4_p), parameter :: OASIS_Ok = 0, PRISM_Ok = 0, CLIM_Ok = 0
   integer(ip_i4_p), parameter :: OASIS_NotDef = -2, PRISM_NotDef = -2
+  integer(ip_i4_p), parameter :: PRISM_DoubleDef = -5, PRISM_NotFreq = -23
   integer(ip_i4_p), parameter :: OASIS_Recvd = 3, PRISM_Recvd = 3
   integer(ip_i4_p), parameter :: OASIS_Sent = 4, PRISM_Sent = 4
   integer(ip_i4_p), parameter :: OASIS_LocTrans = 5, PRISM_LocTrans = 5

@@ -14,13 +14,15 @@ end module
 module mod_oasis
   use, intrinsic :: iso_fortran_env, only: error_unit, i4 => int32, sp => real32, dp => real64
   use gridlink_oasis_bridge
+  use gridlink_oasis_sections
   use mod_oasis_namcouple
   use mod_oasis_parameters
   implicit none
-  private :: error_unit, i4, sp, dp, describe, debug_level
+  private :: error_unit, i4, sp, dp, describe, debug_level, is_coupled, packed, copy_back
   private :: ask, tell, wide, place, start_mpi, end_mpi, end_job, mpi_routines, mpi_comm_world
 
   integer(i4) :: debug_level = 0
+  logical :: is_coupled = .true.
 
   private :: def_var, def_var_with_list, def_var_with_table
   interface oasis_def_var
@@ -65,13 +67,12 @@ contains
     integer(i4), intent(inout), optional :: kinfo
     logical, intent(in), optional :: coupled
     integer(i4), intent(in), optional :: commworld
-    integer(i4) :: world, couples, n
+    integer(i4) :: world, n
     world = mpi_comm_world
     if (present(commworld)) world = commworld
-    couples = 1
-    if (present(coupled)) couples = merge(1, 0, coupled)
+    if (present(coupled)) is_coupled = coupled
     call start_mpi()
-    mynummod = ask("init_comp", [wide([world, couples]), mpi_routines()], cdnam)
+    mynummod = ask("init_comp", [wide([world, merge(1, 0, is_coupled)]), mpi_routines()], cdnam)
     debug_level = ask("debug_level")
     namruntim = ask("runtime")
     nnamcpl = ask("count_entries")
@@ -90,7 +91,7 @@ contains
   subroutine oasis_terminate(kinfo)
     integer(i4), intent(inout), optional :: kinfo
     call tell("terminate", kinfo=kinfo)
-    call end_mpi()
+    if (is_coupled) call end_mpi()
   end subroutine
 
   subroutine oasis_abort(id_compid, cd_routine, cd_message, file, line, rcode)
@@ -165,15 +166,18 @@ contains
   subroutine oasis_get_multi_intracomm(new_comm, cdnam, root_ranks, kinfo)
     integer(i4), intent(out) :: new_comm
     character(*), intent(in) :: cdnam(:)
-    integer(i4), intent(out), contiguous, target :: root_ranks(:)
+    integer(i4), intent(out) :: root_ranks(:)
     integer(i4), intent(out), optional :: kinfo
     character(:), allocatable :: names
+    integer(i4), target :: roots(size(root_ranks))
     integer :: n
+    roots = -1
     names = ""
     do n = 1, size(cdnam)
       names = names//trim(cdnam(n))//new_line("a")
     end do
-    new_comm = ask("get_multi_intracomm", place(root_ranks), names)
+    new_comm = ask("get_multi_intracomm", place(roots), names)
+    root_ranks = roots
     if (present(kinfo)) kinfo = OASIS_Ok
   end subroutine
 
@@ -181,14 +185,16 @@ contains
 
   subroutine oasis_def_partition(id_part, kparal, kinfo, ig_size, name)
     integer(i4), intent(out) :: id_part
-    integer(i4), intent(in), contiguous, target :: kparal(:)
+    integer(i4), intent(in) :: kparal(:)
     integer(i4), intent(out), optional :: kinfo
     integer(i4), intent(in), optional :: ig_size
     character(*), intent(in), optional :: name
+    integer(i4), allocatable, target :: words(:)
     integer(i4) :: cells
+    words = kparal
     cells = 0
     if (present(ig_size)) cells = ig_size
-    id_part = ask("def_partition", [wide(cells), place(kparal)], name)
+    id_part = ask("def_partition", [wide(cells), place(words)], name)
     if (present(kinfo)) kinfo = OASIS_Ok
   end subroutine
 
@@ -223,42 +229,48 @@ contains
 
   subroutine put_4(var_id, kstep, fld1, kinfo, fld2, fld3, fld4, fld5, write_restart)
     integer(i4), intent(in) :: var_id, kstep
-    real(sp), intent(in), contiguous, target :: fld1(..)
+    real(sp), intent(in), target :: fld1(..)
     integer(i4), intent(out), optional :: kinfo
-    real(sp), intent(in), contiguous, target, optional :: fld2(..), fld3(..), fld4(..), fld5(..)
+    real(sp), intent(in), target, optional :: fld2(..), fld3(..), fld4(..), fld5(..)
     logical, intent(in), optional :: write_restart
+    real(sp), allocatable, target, dimension(:) :: c1, c2, c3, c4, c5
     integer(i4) :: saves
     saves = 0
     if (present(write_restart)) saves = merge(1, 0, write_restart)
-    call tell("put", [wide([var_id, kstep, saves, 4]), place(fld1), place(fld2), place(fld3), &
-              place(fld4), place(fld5)], kinfo=kinfo)
+    call tell("put", [wide([var_id, kstep, saves, 4]), packed(fld1, c1), packed(fld2, c2), &
+              packed(fld3, c3), packed(fld4, c4), packed(fld5, c5)], kinfo=kinfo)
   end subroutine
 
   subroutine put_8(var_id, kstep, fld1, kinfo, fld2, fld3, fld4, fld5, write_restart)
     integer(i4), intent(in) :: var_id, kstep
-    real(dp), intent(in), contiguous, target :: fld1(..)
+    real(dp), intent(in), target :: fld1(..)
     integer(i4), intent(out), optional :: kinfo
-    real(dp), intent(in), contiguous, target, optional :: fld2(..), fld3(..), fld4(..), fld5(..)
+    real(dp), intent(in), target, optional :: fld2(..), fld3(..), fld4(..), fld5(..)
     logical, intent(in), optional :: write_restart
+    real(dp), allocatable, target, dimension(:) :: c1, c2, c3, c4, c5
     integer(i4) :: saves
     saves = 0
     if (present(write_restart)) saves = merge(1, 0, write_restart)
-    call tell("put", [wide([var_id, kstep, saves, 8]), place(fld1), place(fld2), place(fld3), &
-              place(fld4), place(fld5)], kinfo=kinfo)
+    call tell("put", [wide([var_id, kstep, saves, 8]), packed(fld1, c1), packed(fld2, c2), &
+              packed(fld3, c3), packed(fld4, c4), packed(fld5, c5)], kinfo=kinfo)
   end subroutine
 
   subroutine get_4(var_id, kstep, fld, kinfo)
     integer(i4), intent(in) :: var_id, kstep
-    real(sp), intent(inout), contiguous, target :: fld(..)
+    real(sp), intent(inout), target :: fld(..)
     integer(i4), intent(out), optional :: kinfo
-    call tell("get", [wide([var_id, kstep, 4]), place(fld)], kinfo=kinfo)
+    real(sp), allocatable, target :: copy(:)
+    call tell("get", [wide([var_id, kstep, 4]), packed(fld, copy)], kinfo=kinfo)
+    if (allocated(copy)) call copy_back(copy, fld)
   end subroutine
 
   subroutine get_8(var_id, kstep, fld, kinfo)
     integer(i4), intent(in) :: var_id, kstep
-    real(dp), intent(inout), contiguous, target :: fld(..)
+    real(dp), intent(inout), target :: fld(..)
     integer(i4), intent(out), optional :: kinfo
-    call tell("get", [wide([var_id, kstep, 8]), place(fld)], kinfo=kinfo)
+    real(dp), allocatable, target :: copy(:)
+    call tell("get", [wide([var_id, kstep, 8]), packed(fld, copy)], kinfo=kinfo)
+    if (allocated(copy)) call copy_back(copy, fld)
   end subroutine
 
   subroutine oasis_put_inquire(varid, msec, kinfo)

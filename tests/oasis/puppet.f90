@@ -35,10 +35,12 @@ program puppet
       read (in, *) name, a, b
       allocate (planes(a, b, 12))
       read (in, *) planes
+      call oasis_start_grids_writing(c)
       call oasis_write_grid(name, a, b, planes(:, :, 1), planes(:, :, 2))
       call oasis_write_corner(name, a, b, 4, planes(:, :, 3:6), planes(:, :, 7:10))
       call oasis_write_mask(name, a, b, nint(planes(:, :, 11)))
       call oasis_write_area(name, a, b, planes(:, :, 12))
+      call oasis_terminate_grids_writing()
       deallocate (planes)
     case ("enddef")
       call prism_enddef_proto()
@@ -94,6 +96,16 @@ program puppet
     case ("crash_once")
       open (newunit=a, file="crashed", status="new", iostat=b)
       if (b == 0) call kill(getpid(), 9)
+    case ("touch")
+      read (in, *) name
+      open (newunit=a, file=name, position="append")
+      write (a, *) me
+      close (a)
+    case ("chdir")
+      read (in, *) name
+      call chdir(name)
+    case ("stop")
+      stop
     case ("fail")
       stop 3
     case ("abort")

@@ -99,14 +99,14 @@ def test_each_machine_starts_a_broker(new_job, monkeypatch):
     assert not job.brokers()
 
 
-def run_file(job, *models, rest=""):
+def run_file(job, *models, rest="", options=()):
     tables = (
         f"[components.{m.name}]\noasis = true\nranks = {len(m.cells)}\n"
         f'command = "{job.mpirun(m)}"\n'
         for m in models
     )
     (job.folder / "run.toml").write_text("storage.disposable = true\n" + "".join(tables) + rest)
-    return job.gridlink("run", "run.toml", "--dir", "run")
+    return job.gridlink("run", "run.toml", "--dir", "run", *options)
 
 
 def test_a_crashed_model_is_restarted_while_the_others_wait_and_the_archive_is_whole(new_job):

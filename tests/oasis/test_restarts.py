@@ -88,8 +88,9 @@ def test_no_file_changes_if_one_model_gives_up_before_its_last_put(new_job, tmp_
         one.get("D", time)
         one.put("A", time, VALUES[3])
         two.get("B", time)
-    output = job.run()
+    output = job.fail()
     assert restart.read_bytes() == before
+    assert "would begin from two dates" in output
     assert "C to D: no put reached $RUNTIME, so no restart file changes" in output
 
 

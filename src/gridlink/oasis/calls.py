@@ -92,6 +92,8 @@ def get_multi_intracomm(lines: str, address: int, size: int) -> int:
 
 
 def def_partition(name: str, cells: int, address: int, size: int) -> int:
+    if not _component().world.is_coupled:
+        return UNCOUPLED
     share = Share.described(_view(address, size, "i4").astype(np.int64), cells)
     return _component().define_partition(name.strip(), share)
 
@@ -113,6 +115,8 @@ def enddef(_: str) -> None:
 
 
 def put(_: str, number: int, time: int, write_restart: int, width: int, *places: int) -> int:
+    if not _component().world.is_coupled:
+        return 0
     field, kind = _component().field(number), f"f{width}"
     pairs = enumerate(zip(places[::2], places[1::2], strict=True))
     arrays = {n: _view(address, size, kind) for n, (address, size) in pairs if size > 0 or not n}
@@ -124,12 +128,18 @@ def put(_: str, number: int, time: int, write_restart: int, width: int, *places:
 
 
 def get(_: str, number: int, time: int, width: int, address: int, size: int) -> int:
+    if not _component().world.is_coupled:
+        return 0
     field = _component().field(number)
     try:
         with np.errstate(all="ignore"):
             return field.get(time, _view(address, size, f"f{width}"))
     except UsageError as error:
         raise UsageError(f"{field.name} at t={time}: {error}") from None
+
+
+def refuse_section(_: str) -> None:
+    raise UsageError("an array with gaps may have at most four dimensions. Pass a copy of it.")
 
 
 def put_inquire(_: str, number: int, time: int) -> int:
@@ -158,9 +168,8 @@ def finalize(_: str) -> None:
         _me.finalize()
 
 
-def at_exit(status: int) -> None:
-    if _me:
-        _me.at_exit(status)
+def at_exit(status: int) -> int:
+    return int(bool(_me and _me.fails_at_exit(status)))
 
 
 def describe(error: BaseException) -> tuple[int, bytes]:

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from gridlink.client.net.discovery import REPLAY
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
 from gridlink.oasis import exits, namcouple, restarts
@@ -18,7 +19,7 @@ from gridlink.oasis.exchange.field_files import Site
 from gridlink.oasis.exchange.receiver import Receiver
 from gridlink.oasis.exchange.sender import Sender
 from gridlink.oasis.exchange.team import Team
-from gridlink.oasis.given_run import GivenRun
+from gridlink.oasis.given_run import REHEARSAL, GivenRun
 from gridlink.oasis.own_run import OwnRun
 from gridlink.oasis.roles import Role, Store
 from gridlink.oasis.world import World
@@ -89,6 +90,7 @@ def _one_code(of_entries: Iterable[Info]) -> Info:
 class Component:
     def __init__(self, world: World) -> None:
         self.world, self._home = world, Path.cwd()
+        """Where its files are. The model may move until `oasis_enddef`."""
         self.namcouple = world.everyone.from_root(self._read_namcouple, Namcouple)
         ends = (end for entry in self.namcouple.entries for end in (entry.source, entry.target))
         self._coupled_names = {name for end in ends for name in end.fields}
@@ -100,6 +102,8 @@ class Component:
         self._run: OwnRun | GivenRun | None = None
         self._exit_mark: exits.ExitMark | None = None
         self._is_defined = self._has_ended = False
+        self._had_cells = False
+        """Whether it defined some, though it is left out. It may then make no put or get."""
 
     def define_partition(self, name: str, share: Share) -> int:
         shares = self._open_definitions().shares
@@ -111,8 +115,11 @@ class Component:
 
     def define_variable(self, name: str, partition: int, levels: int, way: int) -> int:
         own = self._open_definitions()
-        if name not in self._coupled_names:
+        if name not in self._coupled_names or not self.world.is_coupled:
             return UNCOUPLED
+        if self.world.is_left_out:
+            self._fields.append(Field(name, (max(levels, 1), 0), [], []))
+            return len(self._fields)
         if way not in (IN, OUT, BOTH):
             raise UsageError(f"{way} is neither OASIS_In nor OASIS_Out.")
         if name in own.variables:
@@ -125,16 +132,20 @@ class Component:
     def describe_grid(
         self, name: str, shape: tuple[int, int, int], partition: int, values: Floats
     ) -> None:
-        own, key = self._open_definitions(), self._partition(partition) if partition >= 0 else ""
-        cells = own.shares[key].lengths.sum() if key else shape[1] * shape[2]
-        if len(values) != shape[0] * cells:
-            raise UsageError(f"the array has {len(values)} values, and not {shape[0] * cells}.")
-        own.grid_parts.append(GridPart(name, shape, key, values.copy()))
+        if self.world.is_coupled and not self.world.is_left_out:
+            key = self._partition(partition) if partition >= 0 else ""
+            self._open_definitions().grid_parts.append(GridPart(name, shape, key, values.copy()))
 
     def end_definitions(self) -> None:
         if not self.world.is_coupled:
             return
-        own, self._is_defined = self._open_definitions(), True
+        if REPLAY in os.environ:
+            raise UsageError("an OASIS model cannot be replayed. Run it beside stand-ins instead.")
+        own, self._is_defined, self._home = self._open_definitions(), True, Path.cwd()
+        if self.world.is_left_out:
+            self._had_cells = any(len(share.starts) for share in own.shares.values())
+            self._definitions = own = Definitions(own.component)
+        own.is_root, own.home = self.world.local.rank == 0, os.fsencode(self._home)
         self.world.coupled.meet()
         self.world.recount()
         kind = GivenRun if "GRIDLINK_COMPONENT" in os.environ else OwnRun
@@ -146,6 +157,8 @@ class Component:
     def field(self, number: int) -> Field:
         if not self._is_defined or self._has_ended:
             raise UsageError("this call must come between oasis_enddef and oasis_terminate.")
+        if self._had_cells:
+            raise UsageError("the model has left this rank out of its coupling communicator.")
         if not 0 < number <= len(self._fields):
             why = "is that of a field that the namcouple lacks" if number == UNCOUPLED else ""
             raise UsageError(f"the id {number} {why or 'does not come from oasis_def_var'}.")
@@ -158,6 +171,8 @@ class Component:
             sender.finish()
         if self._connection:
             self._connection.close(any(each.has_gets_left for each in self._receivers))
+        if isinstance(self._run, GivenRun):
+            self._run.terminate()
         self._has_ended = True
 
     def finalize(self) -> None:
@@ -169,11 +184,13 @@ class Component:
             self._run.end()
         self._run = None
 
-    def at_exit(self, status: int) -> None:
-        if self._exit_mark and not self._run:
-            self._exit_mark.report(status)
-        if self._run and self.world.rank == 0:
+    def fails_at_exit(self, status: int) -> bool:
+        if isinstance(self._run, OwnRun) and self.world.rank == 0:
             say(f"{self.world.name} ends without MPI_Finalize, so no restart file changes.")
+        if self._exit_mark and not self._run and (failure := self._exit_mark.report(status)):
+            say(f"UsageError: {failure}")
+            return True
+        return False
 
     def _take_up(self, role: Role, folder: Path) -> None:
         comm, store = self.world.component, Store(folder)
@@ -184,7 +201,9 @@ class Component:
             members = comm.split(0 if comm.rank in ranks else -1)
             teams[key] = Team(members, cells, store[role.owners[key]], comm.rank)
         site = Site(self.namcouple, self.world.name, self.world.number, self._home, store)
-        self._connection = link = Connection(folder, role, comm.rank, teams)
+        self._connection = link = Connection(
+            folder, role, comm.rank, teams, is_patient=isinstance(self._run, OwnRun)
+        )
         self._senders = [Sender(port, teams[port.partition], site, link) for port in role.sends]
         self._receivers = [
             Receiver(port, teams[port.partition], site, link) for port in role.receives
@@ -198,8 +217,11 @@ class Component:
             sender.begin()
 
     def _read_namcouple(self) -> Namcouple:
-        restarts.admit_job(self._home)
-        return namcouple.load(Path(namcouple.NAME))
+        read = namcouple.load(Path(namcouple.NAME))
+        if REHEARSAL in os.environ or "GRIDLINK_COMPONENT" not in os.environ:  # The job is new.
+            with restarts.sole_job(self._home, read):
+                restarts.admit_job(self._home)
+        return read
 
     def _open_definitions(self) -> Definitions:
         if self._is_defined:

@@ -1,6 +1,8 @@
 """What each rank defines before `oasis_enddef`, and what that makes of its component."""
 
+import os
 from functools import cached_property
+from pathlib import Path
 
 import numpy as np
 from msgspec import Struct
@@ -71,6 +73,10 @@ class Definitions(Struct):
     shares: dict[str, Share] = {}
     variables: dict[str, Variable] = {}
     grid_parts: list[GridPart] = []
+    is_root: bool = False
+    """Of the model's ranks that couple."""
+    home: bytes = b""
+    """Its working folder."""
 
 
 class Partition:
@@ -107,6 +113,8 @@ class Model:
 
     def __init__(self, ranks: list[Definitions]) -> None:
         self.name, self.ranks = ranks[0].component, ranks
+        self.root_first = sorted(ranks, key=lambda own: not own.is_root)
+        self.home = Path(os.fsdecode(self.root_first[0].home))
         self.variables: dict[str, Variable] = {}
         for rank, own in enumerate(ranks):
             for name, variable in own.variables.items():

@@ -46,6 +46,8 @@ class Scrip(Struct, frozen=True):
     variance: float = 0.0
     normalization: str = ""
     second_order: bool = False
+    bins: tuple[int, int] = (1, 1)
+    """That restrict a search for neighbours: how many in latitude, and in longitude."""
 
 
 class End(Struct, frozen=True, kw_only=True):
@@ -71,7 +73,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     file: str
     """The restart file, or what INPUT reads."""
     lag: int = 0
-    sequence: int = 0
+    sequence: int = 1
     reduction: Reduction = "INSTANT"
     mapping: str = ""
     maps_at_target: bool = False
@@ -85,6 +87,10 @@ class Entry(Struct, frozen=True, kw_only=True):
     @property
     def travels(self) -> bool:
         return self.status in ("EXPORTED", "EXPOUT")
+
+    @property
+    def has_restart(self) -> bool:
+        return self.lag > 0 or self.reduction != "INSTANT"
 
     @property
     def is_written(self) -> bool:

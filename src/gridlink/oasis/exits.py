@@ -12,6 +12,8 @@ from gridlink.oasis.mpi import Comm
 
 MARKS = "ranks-to-exit"
 """A folder in the run's."""
+FAILURE = "failure"
+"""A file beside it. Only the last rank fails by it, so that `mpirun` cuts no model short."""
 
 
 class ExitMark:
@@ -19,15 +21,18 @@ class ExitMark:
         self._path, self._home, self._pid = run_folder / MARKS / str(rank), home, os.getpid()
         self._path.touch()
 
-    def report(self, status: int) -> None:
+    def report(self, status: int) -> str:
+        """Tells the last rank why the job has failed all the same, if it has."""
         if status or os.getpid() != self._pid:  # A child of the rank does not speak for it.
-            return
+            return ""
         try:
             self._path.unlink()
             self._path.parent.rmdir()  # Unlike a listing, this is never stale on a shared disk.
         except OSError:
-            return
+            return ""
         restarts.confirm(self._home)
+        note = self._path.parent.with_name(FAILURE)
+        return note.read_text() if note.exists() else ""
 
 
 def mark_all(everyone: Comm, folders: list[Path]) -> ExitMark | None:

@@ -40,6 +40,11 @@ def casting_file(store: Store, component: str) -> Path:
     return store.path / f"{component}.casting"
 
 
+def running_mark(store: Store, component: str) -> Path:
+    """Exists until the command's latest life has reached `oasis_terminate`."""
+    return store.path / f"{component}.running"
+
+
 def digest(statement: Statement) -> str:
     """Without the grids, whose masked cells a model need not fill."""
     ranks = [(own.component, own.shares, own.variables) for own in statement.ranks]
@@ -53,11 +58,16 @@ class GivenRun:
 
     def __init__(self, comm: Comm, namcouple: Namcouple, home: Path) -> None:
         self._comm, self._namcouple, self._home = comm, namcouple, home
+        self._name = os.environ["GRIDLINK_COMPONENT"]
 
     def begin(self, own: Definitions) -> dict[str, Role]:
         self.folder = Path(os.environ["GRIDLINK_RUN"])
         statement = Statement(str(self._home), self._namcouple, self._comm.gather(own, Definitions))
         return self._comm.from_root(lambda: self._roles(statement), dict[str, Role])
+
+    def terminate(self) -> None:
+        if self._comm.rank == 0:
+            running_mark(Store(self.folder), self._name).unlink(missing_ok=True)
 
     def end(self) -> None:
         """`gridlink run` replaces the restart files, once every command has ended well."""
@@ -69,7 +79,7 @@ class GivenRun:
             while locks.supervised(RunFolder(self.folder)):
                 time.sleep(1)
             raise RunStopped("the `gridlink run` that started this model has ended.")
-        name = os.environ["GRIDLINK_COMPONENT"]
+        name = self._name
         if not (path := casting_file(Store(self.folder), name)).exists():
             raise ConfigError(f"Add `oasis = true` to [components.{name}] in the run file.")
         casting = codec.decode(path.read_bytes(), Casting)
@@ -78,4 +88,5 @@ class GivenRun:
                 "The namcouple, or the model's partitions or fields, are not as they were when "
                 "this run began. Begin a new run."
             )
+        running_mark(Store(self.folder), name).touch()
         return casting.roles

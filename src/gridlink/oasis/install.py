@@ -9,7 +9,7 @@ from gridlink.apps.embedding import build
 from gridlink.errors import ConfigError
 
 _SOURCES = build.SOURCES / "oasis"
-_MODULES = "constants.f90", "bridge.f90", "mod_oasis.f90", "mod_prism.f90"
+_MODULES = "constants.f90", "bridge.f90", "sections.f90", "mod_oasis.f90", "mod_prism.f90"
 _MODULE_FOLDERS = (
     "include",
     *(

@@ -30,6 +30,7 @@ _STAGES = (*_OF_SOURCE, "MAPPING", "SCRIPR", "CONSERV", *_OF_TARGET)
 _FILLING = "DISTWGT", "GAUSWGT", "BILINEAR", "BICUBIC"
 _METHODS = (*_FILLING, *(f"{m}NF" for m in _FILLING), "CONSERV", "LOCCUNIF", "LOCCDIST")
 _NORMALIZATIONS = [by + how for by in ("FRAC", "DEST") for how in ("AREA", "NNEI", "ARTR", "NNTR")]
+_MOST_BINS = 10**7
 _SUMS = "BFB", "GATHER", "LSUM16", "LSUM8", "DDPDD", "REPROSUM", "OPT"
 
 
@@ -37,6 +38,7 @@ class _Line(NamedTuple):
     origin: str
     number: int
     words: list[str]
+    raw: str = ""
 
     def fail(self, message: str) -> NoReturn:
         raise ConfigError(f"{self.origin}:{self.number}: {message}")
@@ -55,13 +57,16 @@ class _Line(NamedTuple):
 
     def real(self, at: int, what: str) -> float:
         word = self.word(at, what)
-        try:
-            value = float(word.lower().replace("d", "e"))
-        except ValueError:
-            value = math.nan
-        if not math.isfinite(value):
+        if not math.isfinite(value := _real(word)):
             self.fail(f"{what} must be a number, not {shown(word)}.")
         return value
+
+    def short_real(self, at: int, what: str) -> float:
+        """OASIS reads only its first 15 characters."""
+        value, cut = self.real(at, what), self.words[at][:15]
+        if not math.isclose(theirs := _real(cut), value, rel_tol=1e-6):
+            self.fail(f"OASIS reads only {shown(cut)} of {what}. Write it in 15 characters.")
+        return theirs
 
     def choice(self, at: int, what: str, known: Collection[str]) -> Any:
         word = self.word(at, what)
@@ -136,7 +141,7 @@ def _sections(text: str, origin: str) -> dict[str, _Section]:
     current = None
     for number, raw in enumerate(text.splitlines(), 1):
         words = re.split(r"(?:^|\s)[#!]", raw)[0].split()
-        line = _Line(origin, number, words)
+        line = _Line(origin, number, words, raw)
         if words and words[0].startswith("$"):
             keyword = line.choice(0, "a keyword", (*_READ, *_IDLE))
             if keyword in sections and keyword != "$END":
@@ -200,15 +205,23 @@ def _with_grids(entry: Entry, section: _Section) -> Entry:
         line.choice(n, "a setting", ("LAG", "SEQ")): line.integer(n + 1, line.words[n])
         for n in range(at + 2, len(line.words), 2)
     }
-    if keys.get("LAG") and "LAG" not in line.words[at + 2 :]:
+    if (theirs := _lag_in_oasis(line.raw, at + 2)) != keys.get("LAG", 0):
         line.fail(
-            "OASIS ignores a LAG that is not in capitals. Write it in capitals, or remove it."
+            f"OASIS ignores a LAG that is not in capitals, or not one word, and heeds one in a "
+            f"comment. To it this line has the lag {theirs}. Write just LAG={theirs}, or the lag "
+            "that you mean."
         )
     if abs(lag := keys.get("LAG", 0)) > entry.period:
         line.fail(f"LAG={lag} is longer than the period, {entry.period}.")
     if section.lines and re.match(r"(?i)[PR] \d+ ", " ".join(section.lines[0].words)):
-        section.take("the grids' kinds")  # OASIS joins every grid's first and last column.
-    return replace(entry, source=ends[0], target=ends[1], lag=lag, sequence=keys.get("SEQ", 0))
+        section.take("the grids' kinds")  # OASIS finds a grid's seam by its centres.
+    return replace(entry, source=ends[0], target=ends[1], lag=lag, sequence=keys.get("SEQ", 1))
+
+
+def _lag_in_oasis(raw: str, at: int) -> int:
+    """It looks at four words after the grids, and at eight characters of a value."""
+    values = [word[4:12] or "0" for word in raw.split()[at : at + 4] if word.startswith("LAG")]
+    return int(["0", *filter(_is_integer, values)][-1])
 
 
 def _with_stage(entry: Entry, stage: str, section: _Section) -> Entry:
@@ -238,7 +251,7 @@ def _with_stage(entry: Entry, stage: str, section: _Section) -> Entry:
 
 def _linear(stage: str, section: _Section) -> Linear:
     line = section.last
-    factor, constant = line.real(0, f"{stage}'s factor"), 0.0
+    factor, constant = line.short_real(0, f"{stage}'s factor"), 0.0
     line.ends_at(2)
     for number in range(line.integer(1, f"{stage}'s number of terms", 0)):
         term = section.take(f"a term of {stage}")
@@ -250,7 +263,7 @@ def _linear(stage: str, section: _Section) -> Linear:
         if number:
             term.fail(f"{stage} may add only one CONSTANT. OASIS ignores all but the last.")
         term.ends_at(2)
-        constant = term.real(1, "the constant")
+        constant = term.short_real(1, "the constant")
     return Linear(factor, constant)
 
 
@@ -260,8 +273,12 @@ def _scrip(line: _Line) -> Scrip:
     kinds = ("LR", "D") if method.startswith("BI") else ("LR", "D", "U")
     scrip = Scrip(method, label in _FILLING, line.choice(1, f"a grid for {method}", kinds), label)
     line.choice(2, "a kind of field", ("SCALAR", "VECTOR"))  # OASIS treats these two alike.
-    line.choice(3, "a kind of search", ("LATLON", "LATITUDE"))
-    line.integer(4, "the number of bins", 0)
+    is_latlon = line.choice(3, "a kind of search", ("LATLON", "LATITUDE")) == "LATLON"
+    bins = max(line.integer(4, "the number of bins", 0), 1)
+    if method in ("DISTWGT", "GAUSWGT") or (method.startswith("BI") and scrip.grid_kind == "LR"):
+        scrip = replace(scrip, bins=(bins, bins if is_latlon else 1))
+        if math.prod(scrip.bins) > _MOST_BINS:
+            line.fail(f"this makes over {_MOST_BINS} bins. One gives the best weights.")
     if method.startswith("BI"):
         line.ends_at(5)
         return scrip
@@ -290,6 +307,13 @@ def _refuse_two_sources(entries: list[Entry], origin: str) -> None:
                     "field can have only one source."
                 )
             lines[name] = entry.line
+
+
+def _real(word: str) -> float:
+    try:
+        return float(word.lower().replace("d", "e"))
+    except ValueError:
+        return math.nan
 
 
 def _is_integer(word: str) -> bool:

@@ -10,13 +10,13 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
-from gridlink.errors import GridlinkError
+from gridlink.errors import GridlinkError, UsageError
 from gridlink.launch.broker_config import EVERYWHERE, LOOPBACK, BrokerConfig, address_facing
 from gridlink.oasis import exits, keeper, restarts
 from gridlink.oasis.definitions import Definitions, Model
@@ -49,6 +49,7 @@ class OwnRun:
     def __init__(self, comm: Comm, namcouple: Namcouple, home: Path) -> None:
         self._comm, self._namcouple, self._home = comm, namcouple, home
         self._keeper: subprocess.Popen[bytes] | None = None
+        self._claims = ExitStack()
 
     def begin(self, own: Definitions) -> dict[str, Role]:
         comm = self._comm
@@ -77,7 +78,11 @@ class OwnRun:
     def end(self) -> None:
         self._comm.meet()
         if self._comm.rank == 0:
-            restarts.publish(Store(self.folder), self._home, self._namcouple.file_format)
+            try:
+                with self._claims:
+                    restarts.publish(Store(self.folder), self._home, self._namcouple.file_format)
+            except UsageError as error:
+                (self.folder / exits.FAILURE).write_text(str(error))
             if self._keeper:
                 self._stop()
         self._comm.meet()
@@ -124,11 +129,14 @@ class OwnRun:
         models: dict[str, Model] = {}
         for name in dict.fromkeys(own.component for own in definitions):
             models[run_name(name, models)] = Model([d for d in definitions if d.component == name])
+        for home in {self._home, *(model.home for model in models.values() if model.variables)}:
+            self._claims.enter_context(restarts.sole_job(home, self._namcouple))
+            restarts.admit_job(home)
         folder = RunFolder(_new_folder(self._home))
         (store := Store(folder.path)).path.mkdir()
         (folder.path / exits.MARKS).mkdir()
         components: dict[str, object] = {}
-        roles = Wiring(self._namcouple, models, components, self._home, store).roles
+        roles = Wiring(self._namcouple, models, components, store).roles
         if roles:
             settings = {
                 "run": {"name": "oasis"},

@@ -5,10 +5,12 @@ begins from the same files. A job that fails even later may have done all its wo
 user knows, so no job begins from its files until they are confirmed.
 """
 
+import fcntl
 import os
 import shlex
 import shutil
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -16,8 +18,9 @@ import msgspec
 import xxhash
 from numpy.typing import NDArray
 
-from gridlink.errors import ConfigError
+from gridlink.errors import ConfigError, UsageError
 from gridlink.oasis import netcdf
+from gridlink.oasis.entries import Namcouple
 from gridlink.oasis.roles import Store
 from gridlink.plan import codec
 from gridlink.util.durable import sync_folder, write_whole
@@ -28,6 +31,8 @@ _UNDO = ".gridlink-restarts"
 """Exists while files are being replaced. It lists them, and whether each was there before."""
 _UNCONFIRMED = ".gridlink-restarts-unconfirmed"
 """Exists from then until the job is known to have ended well. It has each file's `_Change`."""
+_LOCK = ".gridlink-job"
+"""Is locked by the job that is to replace the folder's files."""
 
 
 class _Change(msgspec.Struct):
@@ -37,27 +42,55 @@ class _Change(msgspec.Struct):
     new: str
 
 
+@contextmanager
+def sole_job(home: Path, namcouple: Namcouple) -> Iterator[None]:
+    """A second job would begin from the old files, and either could write over the other's."""
+    if not any(entry.has_restart for entry in namcouple.entries):
+        yield
+        return
+    busy = ConfigError(f"Another job in {home} has yet to write its restart files. Wait for it.")
+    with (path := home / _LOCK).open("a") as file:
+        try:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except (BlockingIOError, PermissionError):
+            raise busy from None
+        except OSError:  # Only the run's folder must be on a file system with locks.
+            pass
+        if not (path.exists() and os.path.samestat(path.stat(), os.fstat(file.fileno()))):
+            raise busy
+        try:
+            yield
+        finally:
+            path.unlink(missing_ok=True)
+
+
 def stage(store: Store, key: str, file_name: str, variables: Variables) -> None:
     """Of two keys that give one variable, the later in the alphabet stands."""
-    write_whole(store.path / f"{key}.restart", codec.encode((file_name, variables)))
+    write_whole(store.path / f"{key}.restart", codec.encode((os.fsencode(file_name), variables)))
 
 
-def withhold(store: Store, key: str, gave_up: bool) -> None:
-    """Whether a model has ended too soon for any job to go on from this one. It may restart."""
+def withhold(store: Store, key: str, why: str) -> None:
+    """Why no job can go on from this one, if a model has ended too soon. It may yet restart."""
     mark = store.path / f"{key}.unfinished"
-    if gave_up:
-        write_whole(mark, b"")
+    if why:
+        write_whole(mark, why.encode())
     else:
         mark.unlink(missing_ok=True)
 
 
 def publish(store: Store, home: Path, file_format: str) -> None:
     """The old files stay beside the new, until `confirm` or `undo`."""
-    if any(store.path.glob("*.unfinished")):
+    if mark := min(store.path.glob("*.unfinished"), default=None):
+        if any(store.path.glob("*.restart")):
+            raise UsageError(
+                f"{mark.read_text()}, though another entry's did. The next job would begin from "
+                "two dates, so this one has failed, and no restart file has changed."
+            )
         return
     files: dict[Path, Variables] = {}
     for staged in sorted(store.path.glob("*.restart")):
-        name, variables = codec.decode(staged.read_bytes(), tuple[str, Variables])
+        given, variables = codec.decode(staged.read_bytes(), tuple[bytes, Variables])
+        name = os.fsdecode(given)
         files.setdefault((home / name).resolve(), {}).update(variables)
         _keep_copy(store, home, name)
     if not files:
@@ -116,24 +149,38 @@ def undo(home: Path) -> list[str]:
     for name, change in changes.items():
         if _digest(old := _beside(home / name, "old")) != change.old:
             raise ConfigError(f"{old} no longer has the old {name}. Put a copy of that file back.")
+    for path in (home / name for name, change in changes.items() if change.old):
+        if not path.exists():
+            _beside(path, "old").replace(path)
     _note_to_undo(home, changes)
     undo_unfinished(home)
     return list(changes)
 
 
 def undo_unfinished(home: Path) -> None:
-    """If a job died while it replaced the files, put back those that it began with."""
+    """If a job died while it replaced the files, put back those that it began with.
+
+    What the user has brought or removed since then stays so. If no old file is left beside theirs,
+    those that look like the job's may be theirs too, and so these stay in doubt.
+    """
     if not (home / _UNDO).exists():
         return
     listed = msgspec.json.decode((home / _UNDO).read_bytes(), type=dict[str, bool])
-    for name, existed in listed.items():
-        path = home / name
-        if not existed:
-            path.unlink(missing_ok=True)
-        elif _beside(path, "old").exists():
-            _beside(path, "old").replace(path)
-        sync_folder(path.parent)
-    confirm(home)
+    changes = {home / name: change for name, change in _changes(home).items() if name in listed}
+    now = {path: _digest(path) for path in changes}
+    halfway = {path for path in changes if not now[path] and _beside(path, "new").exists()}
+    has_brought = any(now[path] not in ("", c.old, c.new) for path, c in changes.items())
+    if halfway or not has_brought or any(now[p] == c.old != c.new for p, c in changes.items()):
+        for path, change in changes.items():
+            if path in halfway or now[path] == change.new:
+                if not change.old:
+                    path.unlink(missing_ok=True)
+                elif _beside(path, "old").exists():
+                    _beside(path, "old").replace(path)
+            sync_folder(path.parent)
+        confirm(home)
+    for name in listed:
+        _beside(home / name, "new").unlink(missing_ok=True)
     (home / _UNDO).unlink()
     sync_folder(home)
 

@@ -55,6 +55,8 @@ class Domain(Struct, frozen=True, kw_only=True):
     """In the store, if there are any: cells on no rank, which the team's root reads too."""
     arrays: tuple[str, ...]
     """In the store: the mask, longitudes, latitudes, and perhaps those of the centres."""
+    areas: str = ""
+    """In the store, if the model has its own."""
 
     @classmethod
     def of(cls, cells: Cells, partition: str, copies: int, store: Store) -> "Domain":
@@ -65,12 +67,14 @@ class Domain(Struct, frozen=True, kw_only=True):
             shape=cells.shape,
             parallels=bool(cells.parallels),
             arrays=tuple(store.keep(array) for array in arrays if array is not None),
+            areas="" if cells.model_area is None else store.keep(cells.model_area),
         )
 
     def grid(self, store: Store) -> Grid:
         mask, lon, lat, *rest = (store[name] for name in self.arrays)
         centres = (rest[0], rest[1]) if rest else None
-        grid = Grid(self.shape, lon, lat, mask=mask, centres=centres, model_area=None, angle=None)
+        areas = store[self.areas] if self.areas else None
+        grid = Grid(self.shape, lon, lat, mask=mask, centres=centres, model_area=areas, angle=None)
         grid.parallels = self.parallels
         return grid
 
@@ -104,6 +108,9 @@ class Port(Struct, kw_only=True):
     area: float = 0.0
     extra: str = ""
     """As its domain's."""
+    has_odd_areas: bool = False
+    """Whether areas.nc has some for its grid, which a native component's input cannot use."""
+    why_placeless: str = ""
 
 
 class Role(Struct, kw_only=True):

@@ -7,25 +7,35 @@ and one that is restarted joins just as it did the first time.
 
 import os
 import time
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 from gridlink.config.coupling import inputs_of
 from gridlink.config.document import Document, Table
 from gridlink.config.runfile import MAX_COMPONENTS, from_table, read_text
-from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.config.spec import ComponentSpec, InputSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, tasks
 from gridlink.launch.commands import starts
 from gridlink.launch.crash_report import RunFailed
+from gridlink.launch.slurm.job import Job
+from gridlink.launch.slurm.steps import ComponentSteps
 from gridlink.launch.supervisor import TICK, on_stop_signals
 from gridlink.oasis import restarts
 from gridlink.oasis.definitions import Model
 from gridlink.oasis.entries import Entry, Namcouple
 from gridlink.oasis.exchange.connection import say
-from gridlink.oasis.given_run import REHEARSAL, Casting, Statement, casting_file, digest
+from gridlink.oasis.given_run import (
+    REHEARSAL,
+    Casting,
+    Statement,
+    casting_file,
+    digest,
+    running_mark,
+)
 from gridlink.oasis.namcouple import NAME
-from gridlink.oasis.planning.wiring import PLACELESS, Wiring
+from gridlink.oasis.planning.wiring import Wiring
 from gridlink.oasis.roles import Port, Role, Store
 from gridlink.plan import codec
 from gridlink.plan.vectors_and_totals import why_no_shares
@@ -41,6 +51,10 @@ class MixedRunFile:
         tables = self._root.named("components", MAX_COMPONENTS)
         self.models = {name: self._alone(name, t) for name, t in tables if t.flag("oasis")}
         self._job: tuple[Store, Path, Namcouple] | None = None
+        self._claim = ExitStack()
+        self.seats: dict[str, int] = {}
+        """Each model's ranks. The run counts only those that have cells."""
+        self.runtime = 0
 
     @property
     def namcouple_file(self) -> Path:
@@ -49,7 +63,7 @@ class MixedRunFile:
     def load(self) -> RunSpec:
         return from_table(self._root)
 
-    def rehearse(self, folder: RunFolder, can_restart: bool) -> RunSpec:
+    def rehearse(self, folder: RunFolder, can_restart: bool, under_slurm: bool = False) -> RunSpec:
         """The whole run, with the outputs and inputs that the namcouple gives its models."""
         if folder.manifest_file.exists():
             raise ConfigError(
@@ -58,31 +72,45 @@ class MixedRunFile:
             )
         (store := Store(folder.path)).remove()
         store.path.mkdir(parents=True)
-        statements = {name: self._statement(name, store) for name in self.models}
+        if under_slurm:
+            steps = ComponentSteps(RunSpec(components=self.models), Job(), spares=0).tasks
+        else:
+            steps = {n: tasks.launcher_task(n, spec.command) for n, spec in self.models.items()}
+        statements = {name: self._statement(task, store) for name, task in steps.items()}
+        self.seats = {n: max(self.models[n].ranks, len(s.ranks)) for n, s in statements.items()}
         first, *others = statements.values()
         if any(not os.path.samefile(each.home, first.home) for each in others):
             raise ConfigError("All the OASIS models must run in one folder, with one namcouple.")
         self._job = store, Path(first.home), first.namcouple
+        self.runtime = first.namcouple.runtime
+        self._claim.enter_context(restarts.sole_job(Path(first.home), first.namcouple))
+        restarts.admit_job(Path(first.home))
         models = {name: _model(name, each) for name, each in statements.items()}
         components: dict[str, Any] = self._root.values["components"]
         for name in self.models:
             del components[name]["oasis"]
             if can_restart:  # With no checkpoint call, all its reads are kept, for a replay from 0.
                 components[name]["checkpoint_every"] = first.namcouple.runtime
-        roles = Wiring(first.namcouple, models, components, Path(first.home), store).roles
+        roles = Wiring(first.namcouple, models, components, store).roles
         run = self.load()
         for name, role in roles.items():
             _check_natives(run, role, roles)
             casting = Casting(digest(statements[name]), {models[name].name: role})
             casting_file(store, name).write_bytes(codec.encode(casting))
+            running_mark(store, name).touch()
         return run
 
     def finish(self) -> None:
         """Once every component has finished."""
         if self._job:
             store, home, namcouple = self._job
-            restarts.publish(store, home, namcouple.file_format)
-            restarts.confirm(home)
+            for name in (name for name in self.models if running_mark(store, name).exists()):
+                raise RunFailed(
+                    f"{name} ended before oasis_terminate. No restart file has changed."
+                )
+            with self._claim:
+                restarts.publish(store, home, namcouple.file_format)
+                restarts.confirm(home)
             store.remove()
 
     def _alone(self, name: str, table: Table) -> ComponentSpec:
@@ -97,14 +125,14 @@ class MixedRunFile:
             table.fail("command", f"begin it with a launcher, as in `mpirun -n {spec.ranks}`.")
         return spec
 
-    def _statement(self, name: str, store: Store) -> Statement:
+    def _statement(self, task: tasks.Task, store: Store) -> Statement:
+        name = task.component
         say(f"Running {name} as far as oasis_enddef, to learn its fields and cells.")
         spec, stage = self.models[name], RunFolder(store.path / "rehearsal" / name)
         stage.create(RunManifest(run=RunSpec(components={name: spec})))
         answer, signals = stage.path / "statement", list[int]()
         variables = {**(spec.env or {}), REHEARSAL: str(answer)}
         with locks.sole_supervisor(stage), on_stop_signals(signals.append):
-            task = tasks.launcher_task(name, spec.command)
             life = tasks.TaskProcess(task, stage, Path(spec.cwd or self._folder), variables)
             try:
                 while not (answer.exists() or signals) and life.status() is None:
@@ -133,7 +161,7 @@ def _model(name: str, statement: Statement) -> Model:
 
 def _check_natives(run: RunSpec, role: Role, models: dict[str, Role]) -> None:
     """For each of the role's entries whose other end is a native component."""
-    spec = run.components[role.name]
+    sent = {port.stream: port for port in role.sends}
     for port in (each for each in role.sends if each.stream and not each.raw_stream):
         entry, output = port.entry, f"{role.name}.{port.stream}"
         readers = [
@@ -150,14 +178,26 @@ def _check_natives(run: RunSpec, role: Role, models: dict[str, Role]) -> None:
             _leave_to_run_file(entry, "BLASNEW" * bool(entry.target.linear), [], readers[0])
     for name, other in run.components.items():
         for read in () if name in models else other.inputs.values():
-            if read.producer == role.name and spec.outputs[read.output].grid.count(PLACELESS):
+            if read.producer != role.name:
+                continue
+            if read.output not in sent or sent[read.output].why_placeless:
+                why = f": {sent[read.output].why_placeless}" if read.output in sent else "."
                 raise ConfigError(
                     f"{name} reads {role.name}.{read.output}, but grids.nc and masks.nc do not "
-                    "say where its cells are."
+                    f"say where its cells are{why}"
                 )
+            _check_areas(sent[read.output], read, name)
     for port in (each for each in role.receives if each.stream):
         if inputs_of(run.components, role.name)[port.stream].producer not in models:
             _check_input(run, role.name, port)
+
+
+def _check_areas(port: Port, read: InputSpec, reader: str) -> None:
+    if read.areas == "model" and port.has_odd_areas:
+        raise ConfigError(
+            f'{port.entry}: {reader}\'s input has areas = "model", but those of areas.nc do not '
+            "fit the cells of grids.nc in any unit, or one of these cells is at fault."
+        )
 
 
 def _check_input(run: RunSpec, component: str, port: Port) -> None:
@@ -171,6 +211,7 @@ def _check_input(run: RunSpec, component: str, port: Port) -> None:
                 f"{entry}: {name} has {levels} levels in {place}, but the model defines a bundle "
                 f"of {port.levels[field]}."
             )
+    _check_areas(port, coupling.input, component)
     if coupling.first and not coupling.input.initial:
         raise ConfigError(f"{entry}: the model gets at time 0, so {place} needs `initial`.")
     in_time = ["LAG"] * bool(entry.lag) + ["LOCTRANS"] * (entry.reduction != "INSTANT")

@@ -19,6 +19,11 @@ class World:
         self.coupled = given.split(0 if is_coupled else -1)
         self.component = given.split(self.number if is_coupled else -1)
 
+    @property
+    def is_left_out(self) -> bool:
+        """Of the ranks that the model lets couple. What it defines then counts for nothing."""
+        return not self.local.size
+
     def recount(self) -> None:
         """For all coupled ranks, once they can narrow their communicators no more."""
         self._ranks |= self._census(self.coupled, self.local.rank)

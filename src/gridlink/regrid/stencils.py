@@ -8,12 +8,14 @@ from typing import NamedTuple
 import numpy as np
 
 from gridlink.grids import polygons
-from gridlink.grids.arrays import Floats, Ints
+from gridlink.grids.arrays import Bools, Floats, Ints, dot
 from gridlink.grids.search import BoxTree, enclose
 
 Centres = tuple[Floats, Floats]
 """Longitudes and latitudes, in degrees."""
 
+WIDEST_SEAM = 10
+"""In steps from one centre to the next."""
 _ON_EDGE = 1e-9
 _NEWTON_STEPS = 12
 
@@ -40,43 +42,61 @@ class Quadrangles(NamedTuple):
 def on_lattice(source: Centres, shape: tuple[int, ...], target: Centres) -> Quadrangles:
     """For rows of equal length. Where quadrangles overlap the first stands, and a seam is last."""
     index = np.arange(len(source[0])).reshape(shape)
-    strips = [index, index[:, [-1, 0]]]
-    rings = np.concatenate(
-        [
-            np.stack([s[:-1, :-1], s[:-1, 1:], s[1:, 1:], s[1:, :-1]], axis=-1).reshape(-1, 4)
-            for s in strips
-        ]
+    points = polygons.vectors(*source)
+    inner, seam = (
+        np.stack([s[:-1, :-1], s[:-1, 1:], s[1:, 1:], s[1:, :-1]], axis=-1).reshape(-1, 4)
+        for s in (index, index[:, [-1, 0]])
     )
-    asked, ring = BoxTree(enclose(polygons.vectors(*source)[rings])).meeting(
+    rings = np.concatenate([inner, seam[_closes(points[index.take([-2, -1, 0], 1, mode="wrap")])]])
+    asked, ring = BoxTree(enclose(points[rings])).meeting(
         enclose(polygons.vectors(*target)[:, None])
     )
     order = np.lexsort((ring, asked))
     return _located(source, target, asked[order], rings[ring[order]])
 
 
+def _closes(ends: Floats) -> Bools:
+    """Whether each pair of rows goes round, by their last two centres and their first.
+
+    In a region, the way from the last to the first is long, or leads back over the grid.
+    """
+    step, seam = np.diff(ends[:-1] + ends[1:], axis=1).swapaxes(0, 1)
+    most = np.where(dot(step, seam) > 0, WIDEST_SEAM, 1.5)
+    return np.asarray(dot(seam, seam) <= most**2 * dot(step, step))
+
+
 def on_reduced(source: Centres, target: Centres) -> Quadrangles:
     """For rows along circles of latitude, each with its own number of cells."""
-    targets, cells = _from_rows(source, target, 2)
+    targets, cells = from_rows(source, target, 2, 2)
     return _located(source, target, targets, cells.reshape(-1, 4)[:, [0, 1, 3, 2]])
 
 
-def cubic_on_reduced(source: Centres, target: Centres) -> tuple[Ints, Ints, Floats]:
-    """Targets, their 16 sources, and Lagrange's weights: along four rows, then across them."""
-    targets, cells = _from_rows(source, target, 4)
-    along = _lagrange(_turned(source[0][cells] - target[0][targets, None, None]))
-    across = _lagrange(source[1][cells[..., 0]] - target[1][targets, None])
+def cubic_on_reduced(
+    source: Centres, target: Centres, unmasked: Bools | None = None
+) -> tuple[Ints, Ints, Floats]:
+    """Targets, their 16 sources, and Lagrange's weights: along four rows, then across them.
+
+    Masked cells lower the order. A row needs two cells, and a target the rows on either side.
+    """
+    targets, cells = from_rows(source, target, 4, 4)
+    used = np.ones(cells.shape, bool) if unmasked is None else unmasked[cells]
+    rows = used.sum(axis=2) > 1
+    along = _lagrange(_turned(source[0][cells] - target[0][targets, None, None]), used)
+    across = _lagrange(source[1][cells[..., 0]] - target[1][targets, None], rows)
     weights = (along * across[..., None]).reshape(-1, 16)
     sound = np.isfinite(weights).all(axis=1)  # A row may have fewer than four cells.
+    sound &= rows[:, 1] & rows[:, 2]
     return targets[sound], cells.reshape(-1, 16)[sound], weights[sound]
 
 
-def _from_rows(source: Centres, target: Centres, width: int) -> tuple[Ints, Ints]:
-    """The targets that have `width` rows round them, and so many cells of each row."""
+def from_rows(source: Centres, target: Centres, count: int, width: int) -> tuple[Ints, Ints]:
+    """The targets that have `count` rows round them, and `width` cells of each row."""
     latitudes, row_of = np.unique(source[1], return_inverse=True)
     keys = row_of * 512.0 + source[0] % 360
     order, lengths = np.argsort(keys, kind="stable"), np.bincount(row_of)
     steps = np.arange(width) - width // 2
-    rows = np.searchsorted(latitudes[:-1], target[1], "right")[:, None] + steps
+    rows = np.searchsorted(latitudes[:-1], target[1], "right")[:, None]
+    rows = rows + np.arange(count) - count // 2
     targets = np.flatnonzero((rows[:, 0] >= 0) & (rows[:, -1] < len(latitudes)))
     rows = rows[targets]
     east = np.searchsorted(keys[order], rows * 512.0 + target[0][targets, None] % 360, "right")
@@ -118,8 +138,9 @@ def _hermite(t: Floats) -> tuple[tuple[Floats, Floats], tuple[Floats, Floats]]:
 
 
 @np.errstate(all="ignore")
-def _lagrange(nodes: Floats) -> Floats:
-    """The weights at 0 of a polynomial through the nodes of the last axis."""
+def _lagrange(nodes: Floats, used: Bools) -> Floats:
+    """The weights at 0 of a polynomial through the used nodes of the last axis."""
     others = nodes[..., None, :]
     factors = others / (others - nodes[..., None])
-    return np.asarray(np.where(np.eye(nodes.shape[-1], dtype=bool), 1, factors).prod(axis=-1))
+    idle = np.eye(nodes.shape[-1], dtype=bool) | ~used[..., None, :]
+    return np.where(used, np.where(idle, 1, factors).prod(axis=-1), 0)

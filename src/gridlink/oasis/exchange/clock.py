@@ -5,7 +5,10 @@ from gridlink.oasis.roles import Port
 
 
 class Clock:
-    """As in OASIS, a model may leave out an entry's first coupling times, but no later one."""
+    """As in OASIS, a model may leave out an entry's first coupling times, but no later one.
+
+    Where no partner waits, it may leave out any.
+    """
 
     def __init__(self, port: Port, lag: int, runtime: int) -> None:
         self._period, self._runtime = port.entry.period, runtime
@@ -15,6 +18,7 @@ class Clock:
         self.origin = 0
         """The model time of the entry's first get, which is time 0 in the run."""
         self._may_begin_late = not port.begins_at_zero
+        self._travels = port.entry.travels
 
     @property
     def is_running(self) -> bool:
@@ -31,6 +35,8 @@ class Clock:
             raise UsageError(f"time cannot go back, and the last call was for {latest}.")
         if time == latest == due - self._period:
             raise UsageError("the field has been exchanged for this time already.")
+        if time > due and not self._travels:
+            self.next_due[field] = due = time + (due - time) % self._period
         if time > due and self._may_begin_late:
             left_out = time - due + (due - time) % self._period
             self.origin, due = self.origin + left_out, due + left_out

@@ -1,4 +1,4 @@
-"""A rank's link to the run, with OASIS's habits: a missing cell is 0, and nobody is too slow."""
+"""A rank's link to the run, with OASIS's habits: a missing cell is 0."""
 
 import sys
 from collections.abc import Callable, Mapping
@@ -28,7 +28,10 @@ class Connection:
 
     _link: Link
 
-    def __init__(self, folder: Path, role: Role, rank: int, teams: Mapping[str, Team]) -> None:
+    def __init__(
+        self, folder: Path, role: Role, rank: int, teams: Mapping[str, Team], is_patient: bool
+    ) -> None:
+        self._is_patient = is_patient
         self._store = store = Store(folder)
         self._has_joined = rank in role.ranks
         if not self._has_joined:
@@ -73,11 +76,13 @@ class Connection:
             self._patiently(self._link.close)
 
     def _patiently(self, call: Callable[..., T], *arguments: Any) -> T:
-        """A model may compute for as long as it likes. One of the ranks that wait says for whom."""
+        """With no run file to set a limit, there is none. One rank that waits says for whom."""
         while True:
             try:
                 return call(*arguments)
             except PeerStalled as error:
+                if not self._is_patient:
+                    raise
                 with suppress(OSError):
                     note = self._store.path / f"waited-for-{error.component}-{error.time}"
                     note.touch(exist_ok=False)

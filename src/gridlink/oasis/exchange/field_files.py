@@ -4,6 +4,7 @@ The whole team makes each call, and its root reads or writes.
 """
 
 import fcntl
+import os
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
@@ -41,6 +42,10 @@ class FieldFiles:
         self._window = f"loc{port.entry.number:06d}_"
         self._begun: set[Path] = set()
 
+    def require_restart_folder(self) -> None:
+        if self._team.is_root and not os.access(folder := self._path.resolve().parent, os.W_OK):
+            raise self._error(f"its restart file cannot be written in {folder}.")
+
     def read_lagged(self) -> Fields:
         return self._deal("", self._restart_plane)
 
@@ -74,17 +79,19 @@ class FieldFiles:
 
     def stage_restart(self, variables: restarts.Variables) -> None:
         if self._team.is_root and variables:
-            restarts.stage(self._site.store, self._key(), self._port.entry.file, variables)
+            restarts.stage(self._site.store, self._key(), str(self._path), variables)
 
-    def withhold_restarts(self, gave_up: bool) -> None:
-        restarts.withhold(self._site.store, self._key(), gave_up)
+    def withhold_restarts(self, why: str) -> None:
+        restarts.withhold(self._site.store, self._key(), why)
 
     def _key(self) -> str:
-        return f"{self._port.entry.number:06d}-{self._site.component.encode().hex()}"
+        """In the order in which OASIS writes: the longer the lag, the earlier the last put."""
+        entry, component = self._port.entry, self._site.component.encode().hex()
+        return f"{2**31 - entry.lag:010d}-{entry.number:06d}-{component}"
 
     def write_restart_now(self, prefix: str, variables: restarts.Variables) -> None:
         """Under a name of its own, which other entries and components may be writing too."""
-        if self._team.is_root:
+        if self._team.is_root and self._port.entry.file:
             path = self._path.with_name(prefix + self._path.name)
             with (self._site.store.path / "lock").open("a") as lock:
                 fcntl.flock(lock, fcntl.LOCK_EX)
@@ -161,7 +168,7 @@ class FieldFiles:
         with netcdf.reading(self._path) as file:
             for needed in {"time", name} - file.variables.keys():
                 raise self._error(f"{self._path} has no variable {needed}.")
-            for record in np.flatnonzero(file.variables["time"][:] == time):
+            for record in np.flatnonzero(file.variables["time"][:] == time)[-1:]:
                 return self._flat(name, file.variables[name][record])
         raise self._error(f"{self._path} has no record with the time {time}.")
 

@@ -54,6 +54,8 @@ class Receiver:
         entry = self.entry
         if not self._team.is_member:
             return {field: np.zeros((1, levels, 0)) for field, levels in self.port.levels.items()}
+        if self._conservation or entry.target.checked or entry.status != "EXPORTED":
+            self._team.agree(f"the get of {entry.target.fields[0]} for t={time}")
         fields = self._get(time) if entry.travels else self._files.read_input(time)
         fields = scaled(fields, entry.target.linear)
         if entry.target.checked:

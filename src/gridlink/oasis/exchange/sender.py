@@ -30,12 +30,17 @@ class Sender:
             field: Window(entry.reduction, (port.sets, levels, len(team.cells)))
             for field, levels in port.levels.items()
         }
-        self._ready: dict[str, Floats] = {}
+        self._ready: set[str] = set()
         """The fields of the group that wait for the rest."""
         self._for_next_job: Fields = {}
+        self._is_asked = False
+        """For a restart file. As in OASIS, the wish outlasts a put of the job's last period."""
+        self._keeps_windows = False
 
     def begin(self) -> None:
         """Go on from where the last job stopped."""
+        if self.entry.has_restart:
+            self._files.require_restart_folder()
         if self.entry.lag > 0:
             self._send(-self.entry.lag, self._files.read_lagged())
         if self._reduces:
@@ -46,9 +51,39 @@ class Sender:
     def inquire(self, time: int) -> Info:
         arrival = time + self.entry.lag
         is_due = arrival >= 0 and arrival % self.entry.period == 0
+        if is_due and arrival == self._runtime and not self.entry.travels:
+            return Info.TO_RESTART_AND_OUTPUT
         return _CODES[self.entry.status] if is_due else Info.OK
 
     def put(self, field: str, time: int, values: Floats, write_restart: bool) -> Info:
+        self._is_asked |= write_restart
+        code = self._take(field, time, values)
+        if self._is_asked and time + self.entry.lag + self.entry.period >= self._runtime:
+            self._keeps_windows = bool(self.entry.file)
+        elif self._is_asked:
+            self._agree(f"write_restart for t={time}")
+            self._files.write_restart_now(f"TA{time:09d}_", self._open_windows())
+            self._is_asked = False
+        return code
+
+    def finish(self) -> None:
+        """Stage what the next job goes on from."""
+        entry, times = self.entry, self._clock.latest.values()
+        has_windows = self._reduces and any(time + entry.period >= self._runtime for time in times)
+        has_windows |= self._keeps_windows
+        if self._for_next_job or has_windows:
+            self._agree("oasis_terminate")
+        variables = self._files.lagged(self._for_next_job) if self._for_next_job else {}
+        self._files.stage_restart(variables | (self._open_windows() if has_windows else {}))
+        if entry.lag > 0 and self._team.is_root:
+            was_due = entry.travels and bool(times) and self._runtime % entry.period == 0
+            lack = "" if self._for_next_job else f"{entry}: no put reached $RUNTIME"
+            self._files.withhold_restarts(lack * was_due)
+            if lack:
+                kept = f"{entry.file} keeps the old field"
+                say(f"{lack}, so {'no restart file changes' if was_due else kept}.")
+
+    def _take(self, field: str, time: int, values: Floats) -> Info:
         window, is_due = self._windows[field], self._clock.strikes(field, time)
         if field in self._ready:
             raise self._left_behind(field)
@@ -56,36 +91,27 @@ class Sender:
         if self._reduces or (is_due and not is_last):
             window.add(values)
         if not is_due:
-            if write_restart:
-                self._files.write_restart_now(f"TA{time:09d}_", self._open_windows())
             return self._between
-        self._ready[field] = window.close() if window.count else values
         if not is_last:
+            self._ready.add(field)
             return Info.AWAITS_GROUP
-        fields, self._ready = self._ready, {}
-        if write_restart:
+        self._ready.clear()
+        fields = {f: each.close() if each.count else values for f, each in self._windows.items()}
+        if self._is_asked and time + self.entry.lag != self._runtime:
+            self._agree(f"write_restart for t={time}")
             self._files.write_restart_now(f"TC{time:09d}_", self._files.lagged(fields))
+            self._is_asked = False
         if time + self.entry.lag < self._runtime:
             return self._send(time, fields)
         return self._keep(time, fields)
 
-    def finish(self) -> None:
-        """Stage what the next job goes on from."""
-        variables = self._files.lagged(self._for_next_job) if self._for_next_job else {}
-        times = self._clock.latest.values()
-        if self._reduces and any(time + self.entry.period >= self._runtime for time in times):
-            variables |= self._open_windows()
-        self._files.stage_restart(variables)
-        if self.entry.lag > 0 and self._team.is_root:
-            was_due = bool(times) and self._runtime % self.entry.period == 0
-            self._files.withhold_restarts(was_due and not self._for_next_job)
-            if not self._for_next_job:
-                kept = f"{self.entry.file} keeps the old field"
-                outcome = "no restart file changes" if was_due else kept
-                say(f"{self.entry}: no put reached $RUNTIME, so {outcome}.")
+    def _agree(self, call: str) -> None:
+        self._team.agree(f"{call} ({self.entry})")
 
     def _send(self, time: int, fields: Fields) -> Info:
         entry = self.entry
+        if self._conservation or entry.source.checked or entry.is_written:
+            self._agree(f"the put for t={time}")
         fields = scaled(fields, entry.source.linear)
         if entry.travels and self._team.is_member:
             if (origin := self._clock.origin) != self._noted_origin:
@@ -112,6 +138,7 @@ class Sender:
 
     def _keep(self, time: int, fields: Fields) -> Info:
         if is_written := self.entry.is_written:
+            self._agree(f"the put for t={time}")
             self._files.write_output(time, fields, self.entry.number)
         if time + self.entry.lag > self._runtime:  # No get of the next job would take it.
             return Info.OUTPUT if is_written else self._between

@@ -5,6 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
+from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.oasis.mpi import Comm
 from gridlink.regrid import fixup
@@ -20,6 +21,14 @@ class Team:
         """For each of this rank's values: is it the one that counts for its cell?"""
         self.owned[np.unique(cells, return_index=True)[1]] = True
         self.owned &= owners[cells] == rank
+
+    def agree(self, call: str) -> None:
+        """Before all else. Entries share the communicator, so one's values could meet another's."""
+        for other in set(self.comm.gather(call, str) if self.is_member else ()) - {call}:
+            raise UsageError(
+                f"this rank is at {call}, but another at {other}. All ranks must keep one order "
+                "among entries with CONSERV, CHECKIN, CHECKOUT or a file to read or write."
+            )
 
     def collect(self, values: Floats) -> Floats | None:
         """The whole plane, at the root. A cell that is on no rank has 0."""

@@ -1,6 +1,6 @@
 """grids.nc, masks.nc and areas.nc."""
 
-from collections.abc import Iterable
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 
@@ -14,34 +14,58 @@ from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.oasis import netcdf
 from gridlink.oasis.definitions import Model
+from gridlink.oasis.exchange.connection import say
 
 _FILES = {"msk": "masks.nc", "frc": "masks.nc", "srf": "areas.nc"}
 _SAME_PLACE = 1e-12
 """In radians."""
+_PAST_POLE = 135
+"""A corner's latitude beyond this is no slip, but a fill value or a longitude."""
+_NO_PLACE, _NO_AREA = 1, 3
+"""Of `polygons.faults`."""
 
 
 def _file_of(variable: str) -> str:
     return _FILES.get(variable[-3:], "grids.nc")
 
 
-def write_grids(home: Path, models: Iterable[Model], file_format: str) -> None:
-    """Merge what the models have described into the files. A cell that is on no rank gets 0."""
+def write_grids(model: Model, file_format: str) -> None:
+    """Add what the model has described to the files. As in OASIS, what they have already stands."""
     files: dict[str, dict[str, Floats]] = {}
-    for own in (own for model in models for own in model.ranks):
-        for part in own.grid_parts:
-            variables = files.setdefault(_file_of(part.name), {})
-            if part.name not in variables:
-                variables[part.name] = np.zeros(part.shape)
-            if (whole := variables[part.name]).shape != part.shape:
-                raise ConfigError(f"{own.component} writes {part.name} with two different sizes.")
-            cells = own.shares[part.partition].cells() if part.partition else slice(None)
-            whole.reshape(len(whole), -1)[:, cells] = part.values.reshape(len(whole), -1)
+    for name in dict.fromkeys(part.name for own in model.ranks for part in own.grid_parts):
+        if (stored := netcdf.read(model.home / (file_name := _file_of(name)), name)) is None:
+            files.setdefault(file_name, {})[name] = _described(model, name)
+            continue
+        with suppress(ConfigError):
+            if not np.array_equal(stored.ravel(), _described(model, name).ravel(), equal_nan=True):
+                say(f"{file_name} keeps its {name}, though {model.name} describes another.")
     for file_name, variables in files.items():
-        with netcdf.changing(home / file_name, file_format) as file:
+        with netcdf.changing(model.home / file_name, file_format) as file:
             for name, whole in variables.items():
                 values = whole if name.endswith((".clo", ".cla")) else whole[0]
                 axes = [f"{axis}_{name[:-4]}" for axis in ("crn", "y", "x")][-values.ndim :]
                 netcdf.store(file, name, values.astype("i4" if name[-3:] == "msk" else "f8"), axes)
+
+
+def _described(model: Model, name: str) -> Floats:
+    """From the ranks' parts, with 0 for a cell on no rank. Of whole copies, the root's counts."""
+    given = [
+        (own, part) for own in model.root_first for part in own.grid_parts if part.name == name
+    ]
+    used = [(own, part) for own, part in given if part.partition]
+    used = used or [(own, part) for own, part in given if own is given[0][0]]
+    whole = np.zeros(used[0][1].shape)
+    planes = whole.reshape(len(whole), -1)
+    for own, part in used:
+        cells = own.shares[part.partition].cells() if part.partition else np.arange(whole[0].size)
+        if not len(cells):  # Its array is a dummy.
+            continue
+        if whole.shape != part.shape:
+            raise ConfigError(f"{model.name} writes {name} with two different sizes.")
+        if (count := len(part.values)) != (needed := len(whole) * len(cells)):
+            raise ConfigError(f"{model.name} writes {name} from {count} values, and not {needed}.")
+        planes[:, cells] = part.values.reshape(len(whole), -1)
+    return whole
 
 
 class FileGrid:
@@ -93,7 +117,7 @@ class FileGrid:
 
     @cached_property
     def cells(self) -> Cells:
-        """As Gridlink's geometry. A cell whose corners make no polygon is masked.
+        """As Gridlink's geometry. Cells end at the poles, and one with no area is masked.
 
         OASIS draws edges straight in longitude and latitude, so boxes stay boxes.
         """
@@ -102,11 +126,18 @@ class FileGrid:
             return replace(found, mask=found.mask & self.unmasked)
         lon, lat = (self._read(each).reshape(-1, self.size).T.copy() for each in ("clo", "cla"))
         polygons.tidy(lon, lat)
-        mask = self.unmasked & (polygons.faults(lon, lat) == 0)
-        is_box = boxes.are_boxes(lon, lat)
+        np.clip(lat, -90, 90, out=lat, where=np.abs(lat) <= _PAST_POLE)
+        faults = polygons.faults(lon, lat)
+        mask = self.unmasked & (faults == 0)
+        is_box = boxes.are_boxes(lon, lat) & (faults != _NO_PLACE)
         if is_box.all() and (lattice := _lattice(boxes.bounds(lon, lat), self.shape)):
             return replace(lattice.cells(), mask=self.unmasked)
         is_boxed = bool(is_box[mask].all())
+        doubtful = self.unmasked & (faults != _NO_AREA) & ~(is_box & is_boxed)
+        try:
+            polygons.check(lon, lat, doubtful, np.arange(self.size), self.shape)
+        except ConfigError as error:
+            raise ConfigError(f"in {self.name} of grids.nc, {error}") from None
         cells = Cells(
             shape=(self.size,) if 1 in self.shape else self.shape,
             index=np.arange(self.size),
@@ -117,6 +148,13 @@ class FileGrid:
             lat_centres=self.centres[1],
         )
         return replace(cells, parallels=True) if is_boxed else cells
+
+    @cached_property
+    def own_areas(self) -> Floats | None:
+        """Those of areas.nc in steradians, if that has any which fit the cells."""
+        with suppress(ConfigError):
+            return Grid.from_file(self._home / "grids.nc", grid=self.name).cells().model_area
+        return None
 
     def has(self, suffix: str) -> bool:
         return netcdf.read(self._home / _file_of(suffix), f"{self.name}.{suffix}") is not None

@@ -47,16 +47,11 @@ class Links(NamedTuple):
 
 
 def find_map(entry: Entry, home: Path) -> Path | None:
-    """OASIS3-MCT 4.0 left the number of neighbours out of the name, so there it is counted."""
-    if (path := home / entry.map_file).exists():
-        return path
+    """OASIS3-MCT 4.0 left the number of neighbours out of the name, and 5.2 reads that too."""
+    paths = [home / entry.map_file]
     if entry.scrip and entry.scrip.neighbours and not entry.mapping:
-        path = home / f"{entry.map_file.rpartition('_')[0]}.nc"
-        cells = netcdf.read(path, "src_address" if "LOCC" in entry.scrip.method else "dst_address")
-        counts = [0] if cells is None else np.unique(cells[cells > 0], return_counts=True)[1]
-        if max(counts, default=0) == entry.scrip.neighbours:
-            return path
-    return None
+        paths.append(home / f"{entry.map_file.rpartition('_')[0]}.nc")
+    return next(filter(Path.exists, paths), None)
 
 
 def read_map(path: Path, sizes: tuple[int, int], drops_bad_links: bool) -> Links:

@@ -6,6 +6,7 @@ from gridlink.errors import ConfigError
 from gridlink.grids import polygons
 from gridlink.grids.arrays import Floats, Ints, dot, sums
 from gridlink.oasis.entries import Scrip
+from gridlink.oasis.planning import bins
 from gridlink.oasis.planning.grid_files import FileGrid
 from gridlink.oasis.planning.maps import Links
 from gridlink.regrid import clipping, neighbours, separable, stencils
@@ -21,7 +22,7 @@ def compute(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
         links = _interpolating(scrip, source, target)
     else:
         cells = np.flatnonzero(target.unmasked)
-        links = _by_neighbours(source, target, cells, scrip.neighbours, scrip.variance)
+        links = _by_neighbours(scrip, source, target, cells)
     if scrip.fills:
         bare, sea = _bare(links, target), np.flatnonzero(source.unmasked)
         nearest = sea[neighbours.search(target.points[bare], source.points[sea], 1)[0]]
@@ -40,21 +41,29 @@ def _bare(links: Links, target: FileGrid) -> Ints:
     return np.flatnonzero(target.unmasked & (np.bincount(links.targets, None, target.size) == 0))
 
 
-def _by_neighbours(
-    source: FileGrid, target: FileGrid, cells: Ints, count: int, variance: float = 0.0
-) -> Links:
+def _by_neighbours(scrip: Scrip, source: FileGrid, target: FileGrid, cells: Ints) -> Links:
     """Masked sources count among the nearest, and are then dropped."""
-    among = source.distinct
-    places, distances = neighbours.search(target.points[cells], source.points[among], count)
-    near = among[places]
-    used = source.unmasked[near]
-    shares = neighbours.weigh(distances, used, source.points[near], variance)
-    return _links(cells, near, shares).where(used.ravel())
+    among, links = source.distinct, Links.copying(0)
+    points, centres = target.points[cells], (target.centres[0][cells], target.centres[1][cells])
+    spans = bins.searched(source, centres, scrip.bins, widely=bool(scrip.neighbours))
+    if scrip.fills:  # OASIS ends the job where a target's bins are empty.
+        spans[spans[:, 0] > spans[:, 1]] = 0, source.size
+    for first, last in np.unique(spans, axis=0):
+        own, seen = (spans == (first, last)).all(axis=1), among[(among >= first) & (among <= last)]
+        if len(seen):
+            found = neighbours.search(points[own], source.points[seen], scrip.neighbours or 4)
+            used = source.unmasked[near := seen[found[0]]]
+            shares = neighbours.weigh(found[1], used, source.points[near], scrip.variance)
+            links = links.joined(_links(cells[own], near, shares).where(used.ravel()))
+    return links
 
 
 def _locally_conservative(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
     """Each source is shared out among its nearest targets."""
-    givers, takers = np.flatnonzero(source.unmasked), np.flatnonzero(target.unmasked)
+    givers, takers = (
+        np.flatnonzero(source.unmasked),
+        target.distinct[target.unmasked[target.distinct]],
+    )
     points = target.points[takers]
     near, distances = neighbours.search(source.points[givers], points, scrip.neighbours)
     used = np.ones(near.shape, bool)
@@ -80,15 +89,29 @@ def _interpolating(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
         links = at_sea(*found[:2], found.bicubic() if is_cubic else found.bilinear())
     else:
         found = stencils.on_reduced(source.centres, target.centres)
-        used = source.unmasked[found.corners] & target.unmasked[found.targets, None]
-        apart = neighbours.arcs(target.points[found.targets, None], source.points[found.corners])
-        by_coast = neighbours.by_distance(apart, used)  # Here only the four centres count.
-        weights = np.where(used.all(axis=1, keepdims=True), found.bilinear(), by_coast)
-        links = _links(*found[:2], weights).where(used.ravel())
+        links = at_sea(*found[:2], found.bilinear())
+        coastal = np.intersect1d(_bare(links, target), found.targets)
+        links = links.joined(_from_two_rows(source, target, coastal))
         if is_cubic:
-            cubic = at_sea(*stencils.cubic_on_reduced(source.centres, target.centres))
+            cubic = _links(
+                *stencils.cubic_on_reduced(source.centres, target.centres, source.unmasked)
+            )
+            cubic = cubic.where(target.unmasked[cubic.targets])
             links = cubic.joined(links.where(~np.isin(links.targets, cubic.targets)))
-    return links.joined(_by_neighbours(source, target, _bare(links, target), 4))
+    return links.joined(_by_neighbours(scrip, source, target, _bare(links, target)))
+
+
+def _from_two_rows(source: FileGrid, target: FileGrid, cells: Ints) -> Links:
+    """By distance, from the four nearest in the two rows of a reduced grid round a target."""
+    centres = target.centres[0][cells], target.centres[1][cells]
+    served, near = stencils.from_rows(source.centres, centres, 2, 8)
+    cells, near = cells[served], np.sort(near.reshape(-1, 16))
+    apart = neighbours.arcs(target.points[cells, None], source.points[near])
+    apart[np.diff(near, prepend=-1) == 0] = 2 * np.pi  # A short row gives a cell again.
+    order = np.argsort(apart, kind="stable")[:, :4]
+    near, apart = np.take_along_axis(near, order, 1), np.take_along_axis(apart, order, 1)
+    used = source.unmasked[near] & (apart <= np.pi)
+    return _links(cells, near, neighbours.by_distance(apart, used)).where(used.ravel())
 
 
 def _conservative(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:

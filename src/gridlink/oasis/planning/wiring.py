@@ -7,7 +7,6 @@ through a map file. So a step costs each side one call, and Gridlink's schedule 
 import math
 import re
 from collections.abc import Collection, Iterator
-from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -80,15 +79,14 @@ class Wiring:
         namcouple: Namcouple,
         models: dict[str, Model],
         components: Table,
-        home: Path,
         store: Store,
     ) -> None:
         """Completes `components`, which may hold native ones, and inputs from them."""
-        self._namcouple, self._home, self._store = namcouple, home, store
+        self._namcouple, self._store = namcouple, store
         self._has_natives = bool(components.keys() - models.keys())
         self._lead = -sum({entry.lag for entry in namcouple.entries if entry.lag < 0})
         """How far one model may have to be ahead of another."""
-        self._file_grid = cache(lambda name, size: FileGrid(home, name, size))
+        self._file_grid = cache(FileGrid)
         self._links: dict[object, Links] = {}
         self._maps: dict[object, str] = {}
         self._parties = [
@@ -97,7 +95,8 @@ class Wiring:
             if model.variables
         ]
         self.roles = {party.role.name: party.role for party in self._parties}
-        write_grids(home, models.values(), namcouple.file_format)
+        for model in models.values():
+            write_grids(model, namcouple.file_format)
         for entry in namcouple.entries:
             try:
                 self._connect(entry)
@@ -152,12 +151,26 @@ class Wiring:
             shape = self._shape_in_files(model, key)
             port = Port(entry=entry, partition=key, levels=levels, names=names, shape=shape)
             port.begins_at_zero = self._has_natives and entry.travels
-            grid = self._file_grid(end.grid, size)
+            home = self._home_of_map(entry) if entry.conserves else model.home
+            grid = self._file_grid(home, end.grid, size)
             if entry.conserves or (end.checked and grid.has("msk")):
                 port.unmasked = self._store.keep(grid.unmasked)
             if entry.conserves:
                 self._give_areas(port, grid, model.partitions[key].owners >= 0, way == IN)
             yield party, port
+
+    def _home_of_map(self, entry: Entry) -> Path:
+        """Models may have a folder each. The side that applies a map has it, and its grids."""
+        end, way = (entry.target, IN) if entry.maps_at_target else (entry.source, OUT)
+        models = [party.model for party in self._parties]
+        return max(models, key=lambda model: model.has(end.fields[0], way)).home
+
+    def _true_cells(self, party: _Party, port: Port, end: End) -> Cells:
+        grid = self._file_grid(party.model.home, end.grid, math.prod(port.shape))
+        if not (self._has_natives and grid.has("srf")):
+            return grid.cells
+        port.has_odd_areas = grid.own_areas is None
+        return replace(grid.cells, model_area=grid.own_areas)
 
     def _give_areas(self, port: Port, grid: FileGrid, owned: Bools, is_target: bool) -> None:
         """In OASIS, the side that applies the map sums its own cells, and all of the other's."""
@@ -183,8 +196,10 @@ class Wiring:
         """Add the output that anyone may read: on the true grid, if the files have that."""
         end, owned = port.entry.source, party.model.partitions[port.partition].owners >= 0
         cells, grid = _placeholder(port.shape), f"{end.grid}{PLACELESS}"
-        with suppress(ConfigError):  # OASIS needs no grid to copy a field or to apply a map.
-            cells, grid = self._file_grid(end.grid, len(owned)).cells, end.grid
+        try:
+            cells, grid = self._true_cells(party, port, end), end.grid
+        except ConfigError as error:  # OASIS needs no grid to copy a field or to apply a map.
+            port.why_placeless = str(error)
         cells = replace(cells, mask=cells.mask & owned)
         output = _output(port, party.domain(grid, cells, port.partition), grid == end.grid)
         port.stream = party.add(party.outputs, end.fields[0], output)
@@ -203,8 +218,9 @@ class Wiring:
                     f"{taker.model.name} defines {theirs} as one of {wanted}."
                 )
         owned = sender.model.partitions[sent.partition].owners >= 0
-        if (key := (entry.map_file, entry.scrip, sizes)) not in self._links:
-            self._links[key] = self._links_of(entry, sizes)
+        home = (taker if entry.maps_at_target else sender).model.home
+        if (key := (home / entry.map_file, entry.scrip, sizes)) not in self._links:
+            self._links[key] = self._links_of(entry, sizes, home)
         links, sent.map_file = self._links[key], entry.map_file
         sent.sets, links = links.sets, links.where(owned[links.sources]).stacked(sizes[0])
         if not sent.raw_stream and (sent.sets > 1 or not shown.mask[links.sources].all()):
@@ -232,7 +248,7 @@ class Wiring:
         if entry.conserves:
             _deliver_sums(sender, sent, taker, taken)
 
-    def _links_of(self, entry: Entry, sizes: tuple[int, int]) -> Links:
+    def _links_of(self, entry: Entry, sizes: tuple[int, int], home: Path) -> Links:
         if not entry.map_file:
             if sizes[0] != sizes[1]:
                 raise ConfigError(
@@ -240,17 +256,17 @@ class Wiring:
                     "neither MAPPING nor SCRIPR."
                 )
             return Links.copying(sizes[0])
-        if path := find_map(entry, self._home):
+        if path := find_map(entry, home):
             links = read_map(path, sizes, self._namcouple.drops_bad_links)
             if entry.scrip and entry.scrip.method == "CONSERV" and not entry.scrip.second_order:
                 return links._replace(weights=links.weights[:, :1])
             return links
         if not entry.scrip:
-            raise ConfigError(f"its map, {self._home / entry.map_file}, does not exist.")
-        source = self._file_grid(entry.source.grid, sizes[0])
-        target = self._file_grid(entry.target.grid, sizes[1])
+            raise ConfigError(f"its map, {home / entry.map_file}, does not exist.")
+        source = self._file_grid(home, entry.source.grid, sizes[0])
+        target = self._file_grid(home, entry.target.grid, sizes[1])
         links = scrip.compute(entry.scrip, source, target)
-        with netcdf.changing(self._home / entry.map_file, self._namcouple.file_format) as file:
+        with netcdf.changing(home / entry.map_file, self._namcouple.file_format) as file:
             store_map(file, links, sizes, f"SCRIPR {entry.scrip.label}")
         return links
 
@@ -266,7 +282,7 @@ class Wiring:
         read = dict(given) if isinstance(given, dict) else {"from": given}
         for key in read.keys() & {"every", "grid"}:
             raise ConfigError(f"this entry sets the `{key}` of inputs.{name}. Remove that key.")
-        cells = self._file_grid(end.grid, math.prod(port.shape)).cells
+        cells = self._true_cells(party, port, end)
         read |= {"every": port.entry.period, "grid": party.domain(end.grid, cells, port.partition)}
         if "merge" not in read:
             read.setdefault("fields", list(port.names.values()))

@@ -1,0 +1,121 @@
+"""SCRIPR from regions, past the poles and onto repeated cells."""
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose
+
+from gridlink import ConfigError
+from gridlink.oasis.namcouple import parse
+from gridlink.oasis.planning import scrip
+from gridlink.oasis.planning.grid_files import FileGrid
+from gridlink.oasis.planning.maps import find_map
+from tests.oasis.jobs import Boxes, entry, namcouple, write_file, write_map
+
+GLOBE = Boxes("to", (1.1, 361.1, 60), (-90, 90, 30))
+
+
+def scripr(setting):
+    return parse(namcouple(10, entry("A B", grids="from to", SCRIPR=setting))).entries[0]
+
+
+@pytest.fixture
+def regrid(tmp_path):
+    def mapped(setting, source, target, field):
+        planes = {g.name: g.planes.reshape(-1, *g.shape) for g in (source, target)}
+        centres = {"lon": 0, "lat": 1, "clo": slice(2, 6), "cla": slice(6, 10)}
+        for file, places in {"grids": centres, "masks": {"msk": 10}, "areas": {"srf": 11}}.items():
+            own = {f"{n}.{key}": planes[n][at] for n in planes for key, at in places.items()}
+            write_file(tmp_path / f"{file}.nc", **own)
+        grids = (FileGrid(tmp_path, g.name, g.size) for g in (source, target))
+        links = scrip.compute(scripr(setting).scrip, *grids)
+        return np.bincount(links.targets, links.weights[:, 0] * field[links.sources], target.size)
+
+    return mapped
+
+
+@pytest.mark.parametrize("shape", [(19, 36), (1, 684)])
+@pytest.mark.parametrize("is_source", [True, False])
+def test_cells_end_at_the_pole_that_their_corners_pass(regrid, shape, is_source):
+    odd = Boxes("from", (-5, 355, 36), (-95, 95, 19))
+    odd.shape = shape
+    source, target = (odd, GLOBE) if is_source else (GLOBE, odd)
+    got = regrid("CONSERV U SCALAR LATITUDE 1 DESTAREA FIRST", source, target, 200 + source.lat)
+    assert_allclose(got, 200 + target.lat, atol=5)
+
+
+def test_a_cell_that_is_nowhere_is_refused_unless_it_is_masked(regrid):
+    source = Boxes("from", (0, 360, 36), (-90, 90, 18))
+    source.planes[6, 100] = -999
+    arguments = "CONSERV LR SCALAR LATLON 1 FRACAREA FIRST", source, GLOBE, np.ones(source.size)
+    with pytest.raises(ConfigError, match=r"cell 100 .* not a place on the sphere"):
+        regrid(*arguments)
+    source.planes[10, 100] = 1
+    assert regrid(*arguments).max() == pytest.approx(1)
+
+
+@pytest.mark.parametrize(
+    ("setting", "filled"),
+    [
+        ("BILINEARNF LR SCALAR LATLON 10", 36),
+        ("BILINEARNF LR SCALAR LATITUDE 10", 360),
+        ("DISTWGTNF LR SCALAR LATITUDE 10 4", 720),
+        ("DISTWGTNF LR SCALAR LATLON 1 4", 1800),
+        ("BILINEAR LR SCALAR LATLON 10", 1800),
+    ],
+)
+def test_neighbours_are_sought_only_in_the_bins(regrid, setting, filled):
+    got = regrid(setting, Boxes("from", (10, 30, 20), (10, 20, 10)), GLOBE, np.full(200, 5.0))
+    assert_allclose(got[got != 0], np.full(filled, 5.0))
+
+
+def rotated(name, lon, lat):
+    grid, tilt = Boxes(name, lon, lat), np.exp(1j * np.radians(50))
+    x, y = np.radians([grid.lon, grid.lat])
+    turned = (np.cos(y) * np.cos(x) + 1j * np.sin(y)) * tilt
+    grid.planes[0] = 40 + np.degrees(np.arctan2(np.cos(y) * np.sin(x), turned.real))
+    grid.planes[1] = np.degrees(np.arcsin(turned.imag))
+    return grid
+
+
+@pytest.mark.parametrize("columns", [30, 10])
+def test_a_region_has_no_seam(regrid, columns):
+    source = rotated("from", (-15, 15, columns), (-10, 10, 20))
+    target = rotated("to", (-2, 2, 11), (-9.85, -9.65, 2))
+    got = regrid("BILINEAR LR SCALAR LATLON 1", source, target, 20 - 10 * (source.lon / 15) ** 2)
+    assert_allclose(got, 20, atol=0.5)
+
+
+@pytest.mark.parametrize("method", ["LOCCUNIF", "LOCCDIST"])
+def test_a_repeated_column_takes_no_share_of_a_river(regrid, method):
+    source, target = (
+        Boxes("from", (2, 22, 2), (1, 11, 1), [1]),
+        Boxes("to", (0, 370, 37), (0, 20, 2)),
+    )
+    got = regrid(f"{method} LR SCALAR LATLON 1 2", source, target, np.ones(2))
+    assert (got * target.area)[target.lon < 360].sum() == pytest.approx(source.area[0])
+
+
+def test_a_map_under_its_older_name_is_used_whatever_its_links(tmp_path):
+    write_map(path := tmp_path / "rmp_from_to_to_DISTWGT.nc", np.eye(6))
+    assert find_map(scripr("DISTWGT LR SCALAR LATLON 1 4"), tmp_path) == path
+
+
+def reduced():
+    """With every seventh cell masked."""
+    rows = np.linspace(81.1, -81.3, 18)
+    lengths = (12 + 30 * np.cos(np.radians(rows))).astype(int)
+    grid = Boxes("from", (0, 360, lengths.sum()), (0, 1, 1), range(0, lengths.sum(), 7))
+    grid.planes[0] = np.concatenate([1.3 + np.arange(n) * 360 / n for n in lengths])
+    grid.planes[1] = rows.repeat(lengths)
+    return grid
+
+
+def smooth(grid):
+    lon, lat = np.radians(grid.planes[:2])
+    return 2 + np.cos(lat) ** 2 * np.cos(2 * lon)
+
+
+@pytest.mark.parametrize(("method", "of_oasis"), [("BILINEAR", 0.017151), ("BICUBIC", 0.0014317)])
+def test_the_coasts_of_a_reduced_grid_are_as_accurate_as_under_oasis(regrid, method, of_oasis):
+    got = regrid(f"{method} D SCALAR LATITUDE 1", reduced(), GLOBE, smooth(reduced()))
+    assert abs(got - smooth(GLOBE))[abs(GLOBE.lat) < 70].mean() == pytest.approx(of_oasis, rel=1e-3)
