@@ -6,7 +6,7 @@ import secrets
 import signal
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from itertools import count
 from queue import SimpleQueue
@@ -50,7 +50,11 @@ class Launcher(ABC):
         self.reached: int | None = None
         """As in `Losses`, once a coordinator has told."""
         self.must_close: list[str] = []
-        """As in `JudgeExits`."""
+        """As in `JudgeExits`: the OASIS models. The end of an input is a crash to them."""
+        self.their_end = 0
+        """Their $RUNTIME."""
+        self.on_finish: Callable[[], None] = lambda: None
+        """Once all components have finished, though a viewer may stay."""
         folder.outwait_outages()
         self.news: SimpleQueue[None] = SimpleQueue()
         """Any thread or signal handler may wake the supervisor by this."""

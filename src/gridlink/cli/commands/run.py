@@ -89,6 +89,7 @@ def command(
     from gridlink.cli.own_grids import refuse_other_grids
     from gridlink.config.quantities import wall_duration
     from gridlink.launch import supervisor
+    from gridlink.launch.crash_report import RunFailed
     from gridlink.launch.launcher import Launcher, LocalLauncher
     from gridlink.launch.slurm.allocation import Allocation
     from gridlink.launch.slurm.job import in_allocation
@@ -110,18 +111,29 @@ def command(
         prefix = f"{native.name if native else 'oasis'}-{time.strftime('%Y%m%d-%H%M%S')}-"
         folder = Path(tempfile.mkdtemp(prefix=prefix, dir="gridlink-runs"))
     place = RunFolder(folder)
-    run = native or described.rehearse(place, can_restart=restarts > 0)
+    under_slurm = not (local or brokers or simulate_machines) and in_allocation()
+    run = native or described.rehearse(place, restarts > 0, under_slurm)
     refuse_other_grids(run, place, run_file.parent)
 
     def job(redecompose: bool, remask: bool, repeatable: bool) -> int:
         launcher: Launcher
-        if in_allocation() and not (local or brokers or simulate_machines):
+        if under_slurm:
             launcher = Allocation(
-                run, place, margin, port, redecompose, spares, network, domains, remask
+                run,
+                place,
+                margin,
+                port,
+                redecompose,
+                spares,
+                network,
+                domains,
+                remask,
+                described.seats,
             )
         else:
             launcher = LocalLauncher(run, place, brokers, simulate_machines, redecompose, remask)
         launcher.must_close = list(described.models)
+        launcher.their_end, launcher.on_finish = described.runtime, described.finish
         typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)
         echo = None if quiet else typer.echo
         with recording(RunHandle(place)):
@@ -133,6 +145,11 @@ def command(
                 repeatable=repeatable,
                 length=length,
             )
+        if status == supervisor.OUT_OF_TIME and described.models:
+            raise RunFailed(
+                "The job did not finish, and one with OASIS models cannot be resumed. No restart "
+                "file has changed. Repeat it with a new --dir, and enough time for its $RUNTIME."
+            )
         if status in (supervisor.OUT_OF_TIME, supervisor.AT_CUT):
             chain.require_progress(run, place, status == supervisor.AT_CUT, launcher.reached)
         return status
@@ -143,6 +160,5 @@ def command(
         typer.echo("gridlink: The job has finished. The next can resume.", err=True)
         raise typer.Exit(supervisor.OUT_OF_TIME)
     if not status:
-        described.finish()
         typer.echo("gridlink: All components finished.", err=True)
     raise typer.Exit(status)

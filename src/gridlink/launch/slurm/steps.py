@@ -5,6 +5,8 @@ import re
 from collections import Counter
 from functools import cache
 
+from msgspec.structs import replace
+
 from gridlink.client.joining.mpi_world import NAME_A_PLUGIN
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
@@ -23,9 +25,14 @@ _OVERCOMMITTED = {"SLURM_OVERCOMMIT": "1", "OMPI_MCA_mpi_yield_when_idle": "1"}
 
 
 class ComponentSteps:
-    def __init__(self, run: RunSpec, job: Job, spares: int) -> None:
+    def __init__(
+        self, run: RunSpec, job: Job, spares: int, seats: dict[str, int] | None = None
+    ) -> None:
+        """`seats` are for components that start more ranks than join the run."""
         self._run, self._job = run, job
         self._specs = {name: spec for name, spec in run.components.items() if spec.command}
+        for name, count in (seats or {}).items():
+            self._specs[name] = replace(self._specs[name], ranks=count)
         self._groups = {name: self._group_named_by(name) for name in self._specs}
         self._has_gpus = cache(job.has_gpus)
         self._layout = self._lay_out(spares)

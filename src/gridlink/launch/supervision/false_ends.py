@@ -9,7 +9,9 @@ from gridlink.wire.status import RankStatus, Status
 
 
 class FalseEnds:
-    def __init__(self, run: RunSpec) -> None:
+    def __init__(self, run: RunSpec, models: Collection[str] = (), their_end: int = 0) -> None:
+        """These `models` have an end of their own, and take no other's close for one."""
+        self._models, self._their_end = models, their_end
         self._specs, self._couplings = run.components, ClusterMetadata(run).couplings.values()
         self._seen: set[tuple[str, int, int]] = set()
         """The lives that have been replaced. A later close of one is void, and misleads nobody."""
@@ -44,6 +46,9 @@ class FalseEnds:
             if coupling.producer != producer or coupling.consumer in detached:
                 continue
             unput = min(rank.outputs.get(coupling.input.output, 0) for rank in ended)
+            is_whole = producer in self._models and unput >= self._their_end
+            if is_whole or coupling.consumer in self._models:
+                continue
             for reader in _ranks_of(coupling.consumer, status):
                 if reader.ended and reader.state != "closed":  # It is being restarted already.
                     continue
