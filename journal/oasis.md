@@ -111,22 +111,22 @@ About 100 generated namcouples and a dozen probes ran under both libraries. Our 
 - Only a put that arrives exactly at `$RUNTIME` goes to the restart file. A later one is dropped.
 - Under a negative lag, puts before the first send count in its window.
 - `put_inquire` goes by the last entry that is due. An `EXPOUT` bundle's get gives 3, not 12. `SEQ` orders nothing.
-- `BILINEAR` joins the first and last column even under `R`. Sizes in the namcouple may be wrong without harm.
+- `BILINEAR` joins the first and last column even under `R`, if they are near. Sizes in the namcouple may be wrong without harm.
 - `CONSERV` also counts cells that are on no rank, in the target's grid, or under `dst` in the source's.
 - A put whose arrays do not match its map's sets ends the job. We had dropped arrays, or taken zeros.
 - A model may call `MPI_Finalize` without `oasis_terminate`. That hung, until an attribute of `MPI_COMM_SELF` made the call.
 - `oasis_terminate` is no barrier. So the job's end, which is one, waits for `MPI_Finalize`.
 - A model that gives up before its last lagged put leaves OASIS's files half new. We did the same, and now change none.
-  The job still ends with 0, since a `$RUNTIME` that is too long is no mistake in OASIS.
+  The job still ends with 0 if no entry reached its end, since a `$RUNTIME` that is too long is no mistake in OASIS.
+  Otherwise it fails ([`oasis/03`](bugs/oasis-03-early-end-and-write-restart.md)).
   At first that also held back every file if one field was never put, or if the model was restarted and then finished.
   A model that gives up before its first put now looks like one that never puts that field.
 - With areas in m², `TR` corrects nothing. We refuse that.
 - Two formulas for `LOCCGAUS` were 5 to 40% off, and its weights are no Gaussian of the distance. It is refused.
 
-These still differ. In a job's last period, OASIS puts off a `write_restart` to the next send, and for a group it also writes
-half-filled `TA` files. In one chain with `AVERAGE` of a group with further arrays, the second job's first get differed by half;
-the first job's files agreed, and `test_restarts.py` shows that ours is the true mean. On reduced grids, its `BICUBIC` lowers the order row by row at a coast, and its
-`BILINEAR` goes by distance between the outer rows.
+These still differ. In one chain with `AVERAGE` of a group with further arrays, the second job's first get differed by half;
+the first job's files agreed, and `test_restarts.py` shows that ours is the true mean. On reduced grids, the outer rows and a few
+coastal cells differ ([`oasis/02`](bugs/oasis-02-weights-differ.md)).
 
 All 52 namcouples in the repositories of OASIS, NEMO and WAVEWATCH III are read. NEMO (3 ranks, 24 steps) and WAVEWATCH III
 (2 ranks, 20 steps) were built by their own scripts against both libraries; docs/oasis.md has how far they agree.
@@ -236,6 +236,5 @@ The probe has none of this library's checks or stages.
 3. One process makes all weights and holds all grids at `oasis_enddef`: about 3 s for two maps from a million cells. Every broker reads each map whole.
 4. Untried: real machines (three network namespaces pass), Slurm, XIOS, and any compiler or MPI but gfortran 12 and Open MPI 4.1.
    Several machines have one broker each, however many ranks they run.
-5. `gridlink run` cannot resume an OASIS job, and `up` and `plan` do not take `oasis = true`. `status` numbers only the ranks that have cells,
-   and under Slurm only those are given room.
+5. `gridlink run` cannot resume an OASIS job, and `up` and `plan` do not take `oasis = true`. `status` numbers only the ranks that have cells.
 6. A guest with no `--from` also takes the `-raw` and `-sums` outputs.
