@@ -37,3 +37,5 @@ failover or a checkpoint waits. [A restart of all three](etcd.md#stalls-and-load
 - The new store counted terms from 1 again. A broker that had seen term 1 end deposed its first coordinator at once.
   A new voter now begins above the term that it has followed.
 - A short job finished before its founder had noticed that all three voted, and `recover` waited two minutes for it.
+
+The spread and `recover` have since changed: there is now [one way to move a seat](one-way-to-move-a-seat.md).

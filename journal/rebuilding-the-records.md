@@ -63,3 +63,5 @@ byte for byte, as at a first start, which must succeed. So no rule can refuse on
 
 The mistake destroys nothing. The old disk is refused and left as it is, and its broker exits with 1. Once the seeds are emptied again,
 `recover` brings the old run back: `test_a_run_is_rebuilt_though_its_new_seeds_had_begun_another`.
+
+The exception for brokers that outlived their coordinator [has since been deleted](bugs/voters-15-recover-took-an-old-copy-for-the-last.md), which closes the case of the partition above.

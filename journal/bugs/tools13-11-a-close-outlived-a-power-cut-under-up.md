@@ -37,4 +37,5 @@ The models in protocol/ have no cold start with closes, and were not changed.
 
 Three cases were left, in which nothing said that a job begins: `gridlink broker` without `--share`, a removed `run.lock`, and a reader
 whose `command` had been taken out (`failures/12`). None loses a step now that [only a detach ends a
-subscription](../only-a-detach-ends-a-subscription.md). In them, a producer's old close can still give a reader `EndOfStream` after `lost`.
+subscription](../only-a-detach-ends-a-subscription.md). In them, a producer's old close could still give a reader `EndOfStream` after `lost`,
+until [jobs/15](jobs-15-an-old-close-ended-a-stream.md) was fixed.

@@ -7,3 +7,5 @@
 **Fix.** It counts only those that voted when two last did. Their present votes would not do, since nobody votes in a stall.
 
 **Test.** `test_a_job_that_loses_a_voter_beside_a_learner_says_so_and_the_next_goes_on`.
+
+A job no longer begins with a learner: see [jobs/17](jobs-17-a-loss-as-a-job-resumed.md).
