@@ -151,3 +151,11 @@ def test_three_sound_disks_all_resume_and_none_is_erased(seeds):  # noqa: F811
     seeds.start(first, second)
     seeds.serving(0, 1, 2)
     assert seeds.members() == members and seeds.read(third) == {"key": b"kept"}
+
+
+def test_the_last_seed_is_not_drained():
+    cluster = Cluster("aaabcc")
+    cluster.settle(5)
+    for seed in cluster.all[1:3]:
+        cluster.brokers.closed(seed.peer)
+    assert "last of the seeds" in cluster.brokers.needs("m0")

@@ -36,11 +36,11 @@ storage.durability = "disk"
 ranks = 1
 command = "python ocean.py"
 checkpoint_every = 4
-outputs.state = {{ every = 1, fields = ["x"] }}
+outputs.state = { every = 1, fields = ["x"] }
 [components.viewer]
 ranks = 1
 command = "sleep 900"
-inputs.sea = {{ from = "ocean.state", max_behind = 8 }}
+inputs.sea = { from = "ocean.state", max_behind = 8 }
 """
 
 

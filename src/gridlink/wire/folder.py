@@ -329,9 +329,13 @@ class RunFolder:
     def served(self) -> Identity:
         """Where machines share no folder, the run that has admitted a broker of this one."""
         for file in (self.path / "brokers").glob("*.run"):
-            with suppress(ConfigError, ValueError, *GONE):  # Its own broker tells of damage.
-                found = stamp.read(self.data_dir(file.stem))
-                if found and file.read_text() in found.identity.lineage:
+            with suppress(ValueError, *GONE):
+                run = file.read_text()
+                try:
+                    found = stamp.read(self.data_dir(file.stem))
+                except (ConfigError, OSError):  # A failing disk must not silence its machine.
+                    return Identity(run)
+                if found and run in found.identity.lineage:
                     return found.identity
         return Identity()
 

@@ -20,6 +20,8 @@ from gridlink.wire.report import Failure
 
 log = logging.getLogger(__name__)
 
+_REJOINING = 120.0
+"""Seconds that `recover` may wait for all three to vote, before it asks for the merge."""
 _REMEDY = (
     "To go on with that run, start all its machines, and then run `gridlink recover` on one that "
     "has kept its disk. To give it up, use a new --dir on every machine"
@@ -109,7 +111,8 @@ class RollCall:
         self._asked.discard(peer)
 
     def tick(self) -> None:
-        if (self._brokers.ticks - self._stirred_at) * TICK >= self._view.spec.lost:
+        patience = self._view.spec.lost + _REJOINING * bool(self._doubted)
+        if (self._brokers.ticks - self._stirred_at) * TICK >= patience:
             while self.waiting:
                 refusal = f"its disk belongs to another run: {self.why_refuse()}"
                 self.waiting.popitem()[0].send(m.Shutdown(refusal=refusal))
