@@ -24,18 +24,20 @@ def _etcd():
     etcd_or_skip()
 
 
-def racks(run, seeds, *indices, options=lambda index: ()):
+def racks(run, seeds, *indices, options=lambda index: (), domains="aaabc"):
     """The seeds are in one rack."""
     return [
-        start_machine(run, seeds, i, f"{i}/5", "--domain", "aaabc"[i], *options(i))
-        for i in indices or range(5)
+        start_machine(run, seeds, i, f"{i}/{len(domains)}", "--domain", domains[i], *options(i))
+        for i in indices or range(len(domains))
     ]
 
 
 def test_a_run_with_an_etcd_of_the_users_gives_nobody_a_seat(start_run, tmp_path):
     run = start_run(coupled(), up=False)
     with lone_etcd(tmp_path) as url:
-        results(racks(run, free_seeds(), options=lambda index: ("--etcd", url) * (index < 3)))
+        results(
+            racks(run, free_seeds(), options=lambda i: ("--etcd", url) * (i < 3), domains="aaabcd")
+        )
 
 
 def test_what_was_recorded_before_the_last_machine_came_outlasts_the_spread(start_run):
@@ -76,7 +78,7 @@ def test_a_drained_voters_seat_has_a_vote_again_when_the_command_returns(seeded)
 def test_voters_may_be_listed_as_seeds_in_other_places_than_their_seats(seeded):  # noqa: F811
     folder, run = RunFolder(seeded.folder(4)), seeded.run
     for name in "m1", "m0":
-        admin.drain(folder, name)
+        admin.drain(folder, name), voters(folder.path, without=[name])
     admin.stop(folder)
     results(seeded.brokers.values())
     port = free_seeds().rpartition(":")[2]
@@ -93,7 +95,7 @@ def test_a_voter_of_an_undone_job_does_not_undo_the_restore(start_run):
         job = Brokers(run, machines)
         job.folder = RunFolder(disks[2])
         if t:
-            admin.drain(job.folder, "m0")
+            voters(disks[2]), admin.drain(job.folder, "m0"), voters(disks[2], without=["m0"])
         with job.join("ocean", 2) as ocean:
             put(ocean, t), ocean.checkpoint(t + 10)
         job.stop()
