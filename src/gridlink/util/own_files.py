@@ -13,6 +13,7 @@ from gridlink.util.file_errors import is_outage, outwaiting
 ONLY_OWNER_WRITES = 0o755
 """For a new folder whose files are trusted, whatever the umask."""
 PRIVATE = 0o700
+_COMMON = "/tmp", "/var/tmp", "/dev/shm"
 
 
 def require_own(path: Path) -> None:
@@ -71,10 +72,19 @@ def _secure_inner(folder: Path) -> None:
 
 
 def _take_rights(path: Path, mode: int, excess: int) -> None:
-    if not mode & stat.S_ISVTX:
+    if not (mode & stat.S_ISVTX and _is_in_common_use(path)):
         with suppress(PermissionError):
             return path.chmod(mode & ~excess)
-    raise ConfigError(f"{path} is shared with other users. Use a folder of your own inside it.")
+    raise ConfigError(
+        f"{path} is shared with other users. Use a folder of your own inside it, or if it serves "
+        f"only this run: chmod 700 {path}"
+    )
+
+
+def _is_in_common_use(folder: Path) -> bool:
+    """A file system that was just mounted for the run may be sticky too, as any tmpfs is."""
+    real = folder.resolve()
+    return str(real) in _COMMON or not os.path.ismount(real) or any(real.iterdir())
 
 
 def _owner_of_new_files(folder: Path) -> int | None:
