@@ -29,10 +29,12 @@ def air(link, early):
     for t in link.times(3600):
         if link.due("state", t):
             put(t + period if early else t)
+        last = link.next_time("state")
+        if t + 3600 == link.run.end < last and link.due("state", last):
+            put(last)  # After the checkpoint, it would be taken for a guess.
         yield t
-    for t in () if early else range(link.run.end, link.run.end + period, 3600):
-        if link.due("state", t):
-            put(t)
+    if not early and link.due("state", link.run.end):
+        put(link.run.end)
 
 
 def sea(link, _):

@@ -141,7 +141,7 @@ def test_edits_of_the_input_or_its_outputs_times_are_refused(experiment):
         ('"2h"', '"60min"', "would mix steps"),
         ('between = "hold"', "between = 'next'", "would mix steps"),
         ('"6h"', '"12h"', "another meaning"),
-        (RUN[RUN.index('every = "2h"') :], "# plain", "loses its last reader"),
+        (RUN[RUN.index('every = "2h"') :], "# plain", "would mix steps"),
     ]:
         experiment.edit(old, new)
         assert reason in experiment.command("check", "run.toml", "--dir", "run", status=1)

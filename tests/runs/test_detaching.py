@@ -205,9 +205,9 @@ def test_where_all_recover_together_they_are_kept_until_the_next_cut(story):
     run = story(table("storage", recover="together") + pair(every, every | {"puts": True}))
     ocean, air = run.link("ocean"), run.link("air")
     exchange(ocean, air, 0, 10), air.detach(), air.checkpoint(20)
-    assert not detached(run)
+    assert admin.browse(run.folder, PATIENCE).components["air"].is_fed
     ocean.checkpoint(20)
-    assert detached(run) == ["air"]
+    assert not admin.browse(run.folder, PATIENCE).components["air"].is_fed
 
 
 def test_an_earlier_life_cannot_detach_its_rank(story):

@@ -54,7 +54,7 @@ def test_a_conserved_field_has_the_integral_between_those_of_its_puts(start_run,
 
 
 @pytest.mark.parametrize("end", ["close", "abort"])
-@pytest.mark.parametrize("later", [4, 7])
+@pytest.mark.parametrize("later", [3, 4, 7])
 def test_a_new_life_cannot_skip_gets(start_run, end, later):
     run = start_run(RUN)
     with run.join("air", grid=COARSE) as air:

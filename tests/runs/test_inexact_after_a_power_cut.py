@@ -9,7 +9,7 @@ import gridlink
 from tests.harness import cli, gridlink_command, wait_until
 from tests.runs.experiment import DAY, STEP, run_file
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import pair, put, values
+from tests.runs.stories import pair, put, read
 from tests.runs.test_rewind_by_itself import require_one_version
 
 
@@ -41,12 +41,14 @@ def test_no_state_or_archive_mixes_two_versions(start_run, redecompose):
     require_one_version(run, 8, run.dir)
 
 
-def test_a_synced_run_has_kept_those_steps_and_needs_no_rewind(story):
+def test_a_synced_run_needs_a_rewind_only_if_its_model_has_gone_past_the_cut(story):
     text = pair({"checkpoint_every": 20, "replay": "rewind"}, {"checkpoint_every": 20})
     run = story(text, simulate_machines=False)
     ocean = run.link("ocean")
-    put(ocean, 0, 10), ocean.checkpoint(20), put(ocean, 20), ocean.abort()
+    put(ocean, 0, 10), ocean.checkpoint(20), ocean.close()
+    with run.link("air") as air:
+        read(air, 0, 10), air.checkpoint(20)
     cut_power(run, [])
-    ocean = run.up().link("ocean")
+    put(ocean := run.up().link("ocean"), 20), ocean.close()
     with pytest.raises(gridlink.ReplayMismatch):
-        ocean.put("out", 20, {"x": values(21)})
+        run.link("ocean")

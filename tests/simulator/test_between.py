@@ -79,6 +79,8 @@ def test_models_recover_together_though_a_put_comes_after_its_checkpoint(seed):
 @pytest.mark.parametrize("power_cut", [False, True])
 @pytest.mark.parametrize(("call", "time", "cut"), [("checkpoint", 6, 0), ("put", 8, 6)])
 def test_a_cut_counts_only_with_the_put_ahead_of_it(rule, power_cut, call, time, cut):
+    cut = 6 if rule == "hold" else cut  # It needs no such put.
+
     def story(world):
         world.start()
         after(world, OCEAN, call, time, pause=True)

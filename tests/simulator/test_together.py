@@ -149,10 +149,20 @@ def test_a_power_cut_hides_no_get_past_the_cut_whose_read_was_released():
     together.Supervised(together.recovering_together(scenario, Random(0)), 0).play(script)
 
 
+def trusts_an_old_disk(patch):
+    """One that is too old to know of the life that has crashed."""
+
+    def is_past(state, cut, component, rank, life=0):
+        return cuts.is_past(state.couplings, component, state.members[component][rank], cut)
+
+    patch.setattr(ShardState, "needs_rewind", lambda *_: False)
+    patch.setattr(ShardState, "is_past", is_past)
+
+
 MISSING_RULES = {
-    "joins past the cut": lambda patch: patch.setattr(cuts, "is_past", lambda *_: False),
-    "joins after a power cut": lambda p: p.setattr(ShardState, "needs_rewind", lambda *_: False),
-    "no copy for a cut": lambda patch: patch.setattr(cuts, "keep", lambda *_: None),
+    "joins past the cut": lambda patch: patch.setattr(ShardState, "is_past", lambda *_: False),
+    "joins after a power cut": trusts_an_old_disk,
+    "no copy for a cut": lambda patch: patch.setattr(cuts, "keep", lambda *_: []),
     "own checkpoint": lambda patch: patch.setattr(
         ClusterMetadata, "restart_time", lambda view, name: view.components[name].checkpoint
     ),

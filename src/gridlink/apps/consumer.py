@@ -1,10 +1,11 @@
 """What the archiver and the viewer share: joining or attaching, and making every read in order."""
 
 import logging
+import math
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, partial
 from typing import Any
 
@@ -49,6 +50,8 @@ class Consumer:
     inputs: Mapping[str, Mapping[str, Any]] | None = None
     ranks: int = 1
     """A guest's."""
+    must_attach_again: bool = field(default=False, init=False)
+    """A rewind has ended this guest's last link, and no supervisor starts a guest again."""
 
     @cached_property
     def run(self) -> RunSpec:
@@ -119,6 +122,7 @@ class Consumer:
 
         Any other is a crash, after which the run keeps its reads for it.
         """
+        self.must_attach_again = False
         shares = {name: self.share(grid) for name, grid in grids.items()}
         cells = {name: np.arange(share.start, share.stop) for name, share in shares.items()}
         where: dict[str, Any] = {"grid": dict(grids), "cells": cells, "run": self.handle.path}
@@ -168,8 +172,12 @@ class Consumer:
                         raise
                 due[name] += inputs[name].input.every
         except RunStopped as error:
-            if REWOUND in str(error):
-                log.warning("%s", error)
+            self.note_stop(error)
+
+    def note_stop(self, error: RunStopped) -> None:
+        if REWOUND in str(error):
+            log.warning("%s", error)
+            self.must_attach_again = self.inputs is not None
 
 
 def in_turn(
@@ -182,7 +190,8 @@ def in_turn(
     interval, marked = link.spec.checkpoint_every, link.restart_time
     while due:
         # None is left out: a checkpoint is complete only when every rank has taken it.
-        while interval and next_due(interval, marked) <= min(due.values()):
+        last = min(*due.values(), link.run.end or math.inf)
+        while interval and next_due(interval, marked) <= last:
             link.checkpoint(marked := next_due(interval, marked))
         name = min(
             due, key=lambda each: (due[each] - link.couplings[each].input.lag, is_last(each))

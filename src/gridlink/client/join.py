@@ -318,9 +318,11 @@ def enter(
             inputs[name] = BetweenInput(session, coupling, opened(Input, coupling.served), shape)
         else:
             inputs[name] = opened(Input, coupling.with_all_versions())
+    reads = (read for other in run.components.values() for read in other.inputs.values())
+    between = {r.output for r in reads if r.read_every and r.producer == session.component}
     remasked_at = run.edited_at if run.remasked and run.edited_at else 0
     outputs = {
-        name: Output(session, sender, spec, name, writer, joined, remasked_at)
+        name: Output(session, sender, spec, name, writer, joined, remasked_at, name in between)
         for name, writer in writers.items()
     }
     starting = {i.coupling.input.grid for i in inputs.values() if i.coupling.input.initial}

@@ -106,10 +106,12 @@ def records_older_than(disk: object) -> str:
 
 def witness(view: ClusterMetadata, shard: str) -> Witnessed:
     """For a broker to store with the shard."""
-    records = ((name, view.components[name]) for name in view.spec.components)
+    records = [(name, view.components[name]) for name in view.spec.components]
+    ahead = {name: r.put_through for name, r in records if r.put_through is not None}
     taken = {name: (r.checkpoint, r.cuts) for name, r in records if r.checkpoint > r.inherited}
     run, jobs = view.run, view.placements[shard].jobs if shard in view.placements else ()
-    return Witnessed(run.generation, run.history, run.stopping, taken, jobs[-1] if jobs else None)
+    job = jobs[-1] if jobs else None
+    return Witnessed(run.generation, run.history, run.stopping, taken, job, ahead)
 
 
 def with_job(placement: Placement, life: int) -> Placement:
@@ -162,7 +164,11 @@ def lacked_checkpoints(
             for name, (time, cuts) in heard.checkpoints.items():
                 record = mended.get(name) or view.components.get(name)
                 if record and time > record.checkpoint:
-                    mended[name] = replace(record, checkpoint=time, checkpoints=cuts)
+                    mended[name] = record = replace(record, checkpoint=time, checkpoints=cuts)
+                if record and (through := heard.put_through.get(name, 0)) > (
+                    record.put_through or 0
+                ):
+                    mended[name] = replace(record, put_through=through)
     return mended
 
 

@@ -262,7 +262,8 @@ def _is_only_a_checkpoint(before: ComponentRecord | None, view: ClusterMetadata,
     now = view.components[name]
     if before is None or before.checkpoint == now.checkpoint:
         return False
-    return replace(before, checkpoint=now.checkpoint, checkpoints=now.checkpoints) == now
+    moved = replace(before, checkpoint=now.checkpoint, put_through=now.put_through)
+    return replace(moved, checkpoints=now.checkpoints) == now
 
 
 def _is_starting(placement: Placement) -> bool:

@@ -1,6 +1,6 @@
 """Where a job ends. It is settled once, so that every machine, spare and restarted rank agrees."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.cuts import cut_period
@@ -26,10 +26,13 @@ def settle(view: ClusterMetadata, request: m.BeginJob) -> Job:
         if isinstance(length, Months) and not isinstance(unit, Months):
             unit = Months(1, length.origin)
         end = cut - cut % unit + length
+        end -= end % (cut_period(view.spec) or 1)
     return Job(length, cut, 0 if 0 < view.spec.end <= end else end, view.run.generation)
 
 
-def why_futile(view: ClusterMetadata, exited: Collection[str]) -> Failure | None:
+def why_futile(
+    view: ClusterMetadata, exited: Collection[str], lacks_put: Callable[[str, int], bool]
+) -> Failure | None:
     """If one of these components, all of whose ranks have exited, is short of the first cut."""
     if not ((job := view.run.job) and job.end):
         return None
@@ -44,5 +47,12 @@ def why_futile(view: ClusterMetadata, exited: Collection[str]) -> Failure | None
                 f"t={cut}, so the next job would repeat this one. A model must run up to "
                 "link.run.end, and ask checkpoint_due after its last step too. If the run is "
                 "over, set run.end.",
+            )
+        if counts and record.reached < cut and lacks_put(name, cut):
+            return Failure(
+                "UsageError",
+                f"The job has made no progress: {name} has exited without its first put at or "
+                f"after t={cut}, to which an input reads ahead, so the next job would repeat this "
+                "one. After its loop, a model must make the put at link.next_time, if that is due.",
             )
     return None

@@ -41,6 +41,13 @@ class Crash:
     """Why the coordinator takes it for a crash, if its status does not show one."""
     place: str = ""
     """Where the first of its ranks to fail had come to, if the run can say."""
+    partings: frozenset[str] = frozenset()
+    """The errors that its ranks told their brokers of as they left."""
+
+    @property
+    def found_reads_gone(self) -> bool:
+        """A rank that ends by MPI_Abort tells its brokers nothing."""
+        return "StepReleased" in self.partings or "StepReleased" in self.words
 
     @property
     def complaint(self) -> str:
@@ -76,7 +83,7 @@ def diagnosed(crash: Crash, output: str, status: Status | None) -> Crash:
         partings = {rank.parting for rank in ranks if rank.state != "absent"}
         reached = min((rank.time or 0 for rank in ranks), default=0)
         checkpoint = next(c.restart_time for c in status.components if c.name == task.component)
-        crash = replace(crash, place=f"{checkpoint} {_place(ranks)}")
+        crash = replace(crash, place=f"{checkpoint} {_place(ranks)}", partings=frozenset(partings))
     if told := partings.intersection(_INCURABLE):
         return replace(crash, error=max(told))
     if task.rank is not None:

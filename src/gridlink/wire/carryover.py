@@ -90,6 +90,8 @@ class RankPosition(Struct):
     """By input: every rank has closed after making the reads before this."""
     offered: dict[str, Time] = {}
     """By input: some rank may have got the reads before this."""
+    finished_early: dict[str, Time] = {}
+    """By input: every rank has closed after making the gets between puts before this."""
 
 
 class RankCarryover(Struct):

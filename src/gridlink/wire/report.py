@@ -104,6 +104,8 @@ class WaitEdge(Struct, array_like=True):
     """Empty if the coupling is not planned yet."""
     overdue: bool = False
     """Whether a put is held for the consumer's next checkpoint."""
+    after_cut: int | None = None
+    """If it is held for the run's next cut: the last one."""
 
 
 Pace = Literal["steady", "overdue", "none"]
@@ -159,7 +161,7 @@ def merge_wait_edges(wait_edges: list[WaitEdge]) -> list[WaitEdge]:
     """
     by_blockers: dict[tuple[object, ...], WaitEdge] = {}
     for edge in wait_edges:
-        call = edge.coupling, edge.call, edge.time, edge.overdue
+        call = edge.coupling, edge.call, edge.time, edge.overdue, edge.after_cut
         if (first := by_blockers.setdefault((call, *edge.blockers), edge)) is not edge:
             first.waiters += edge.waiters
     by_waiters: dict[tuple[object, ...], WaitEdge] = {}

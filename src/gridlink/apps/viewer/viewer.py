@@ -55,7 +55,9 @@ def view(
         reader = _Reader(site, on_frame, stay)
         while True:
             try:
-                reader.read(renewed(consumer))
+                reader.read(reading := renewed(consumer))
+                while reading.must_attach_again:
+                    reader.read(reading)
                 site.halt = _ENDED
             except GridlinkError as error:
                 site.halt = Finding("fault", f"The viewer has stopped reading. {error}")
@@ -92,10 +94,11 @@ class _Reader:
         if guest or self._stay or consumer.grid is None:
             status = live_status(consumer.handle, max(_START_PATIENCE, consumer.run.lost))
             self._generation = status.generation
-            if guest:  # A killed viewer would hold the run.
+            if guest and not consumer.must_attach_again:  # A killed viewer would hold the run.
                 for name in guests.dead(status, consumer.name):
                     consumer.handle.detach(name)
         grids = _grids(consumer, Regions(consumer).maps_for)
+        given = consumer
         if guest:
             consumer, grids = _with_grids_named_by_content(consumer, grids)
         edition = self._site.present(consumer, grids)
@@ -107,6 +110,7 @@ class _Reader:
                     self._on_frame(read)
                 if read.frame.keys() == consumer.couplings[read.name].input.fields.keys():
                     _keep(edition, consumer, read)  # or else it is from before an edit
+        given.must_attach_again = consumer.must_attach_again
 
     def await_resumption(self, watcher: Watcher) -> None:
         """Abandoned snapshots go at once, since the viewer may never join again."""

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 
 from gridlink.broker.state.blob import Blob
-from gridlink.broker.state.cursor import Cursor
+from gridlink.broker.state.cursor import NONE_BEGUN, Cursor
 from gridlink.broker.state.rank_state import RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.wire import carryover
@@ -47,6 +47,8 @@ class Carryover:
                 *position.cursors[name],
                 early=position.early.get(name, 0),
                 finished=position.finished.get(name, 0),
+                finished_early=position.finished_early.get(name, 0),
+                begun=NONE_BEGUN,
                 offered=position.offered.get(name, 0),
             )
         for name, stream in member.streams.items():

@@ -37,7 +37,7 @@ class ModelCursor(ReadCursor):
         # A life that had a get's puts may have made it, and died before the holders heard.
         unhad = served.offered - coupling.input.lag
         self.offered = max(self.early, min(served.offered, first), coupling.first_needing(unhad))
-        self.finished = min(self.early, served.finished)
+        self.finished = served.finished
         self._told: PendingCall[m.Okay] | None = None
 
     @property
@@ -57,7 +57,7 @@ class ModelCursor(ReadCursor):
         return self._unread
 
     def check(self, time: int, deadline: float) -> None:
-        """The holders may lack an earlier life's last get. `served` checks what is still kept."""
+        """An earlier life may have died as a get returned. `served` checks what is still kept."""
         reached = max(self._served.made_before, self.early, self._session.restart_time)
         if self.next is None and reached == self.coupling.first:
             return super().check(time, deadline)
@@ -65,7 +65,8 @@ class ModelCursor(ReadCursor):
         self.check_next(time)
         if self.next is None and reached != m.ANY:
             unread = self.next_time()
-            if time > unread + self._every:
+            in_doubt = self._served.may_be_past_early and unread == self.early
+            if time > unread + self._every * in_doubt:
                 raise UsageError(f"it would skip the read at t={unread}, which is not made yet.")
         self.tell_receipt()
 
@@ -125,9 +126,7 @@ class BetweenInput:
         session, name, served = self._session, self.coupling.name, self.served
         self.cursor.check(time, deadline := deadline_of(began, timeout))
         before, last = self.coupling.served_reads(time)
-        if not (unheld := sorted({before, last} - self._held.keys())):
-            self._confirmation.ask(name, last)
-        for read in unheld:
+        for read in sorted({before, last} - self._held.keys()):
             self.cursor.await_holders(read, deadline)  # To ask for a read releases an earlier one.
             frame = served.fetch(read, began, timeout)
             words, at, unread = served.commit(read)
@@ -136,10 +135,9 @@ class BetweenInput:
                 self.cursor.begin_at(time)
             self._held = {t: each for t, each in self._held.items() if t >= before} | {read: frame}
             self._lines = {}
+        self._confirmation.ask_by(m.ReadDone(name, time, False, early=True, begins=True))
         frame = self._frame(time, before)
-        self.cursor.await_holders(last, deadline)
-        if not unheld:
-            self._confirmation.wait(began, deadline, session.poll(name, last))
+        self._confirmation.wait(began, deadline, session.poll(name, last))
         session.polls.pop(name, None)
         return frame
 

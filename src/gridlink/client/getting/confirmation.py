@@ -23,10 +23,13 @@ class Confirmation:
 
     def ask(self, input: str, time: int) -> None:
         """As a get begins, so that the answer comes while the rows do."""
+        self.ask_by(m.ConfirmLife(input, time))
+
+    def ask_by(self, call: m.ConfirmLife | m.ReadDone) -> None:
         session, last = self._session, self._call
         if last is not None and last is not self._missed:
             session.calls.pop(last.message.ticket, None)
-        self._call = session.submit(m.ConfirmLife(input, time), m.Okay)
+        self._call = session.submit(call, m.Okay)
 
     def wait(self, began: float, deadline: float, poll: Poll) -> None:
         """Raises what a get can."""

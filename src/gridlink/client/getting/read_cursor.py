@@ -45,6 +45,7 @@ class ReadCursor:
         self._kept, self._unread, self._reach = joined.inputs.get(name, (first, first, first))
         self.early = joined.early.get(name, 0)
         """Earlier lives have made the `initial` file's reads before this."""
+        self.may_be_past_early = name in joined.begun
         made = self._unread if self._unread > first else self.early
         self.offered = max(made, joined.offered.get(name, 0))
         """Earlier lives may have got the reads before this."""

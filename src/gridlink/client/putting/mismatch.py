@@ -13,6 +13,11 @@ REPLACES = (
     "its values differ from those put for this step before a power cut, which consumers may have "
     "read. Those are gone, so the new ones are saved"
 )
+GUESSED = (
+    "its values differ from those that the model put for this step after its loop, when run.end "
+    "was earlier. An input has read ahead to them, so they stand. To go on as one long run would, "
+    "use `gridlink rewind --to` a cut that is a whole period or more before this put"
+)
 MISMATCHES = {
     "exact": ("differs",),
     "keep-first": (),

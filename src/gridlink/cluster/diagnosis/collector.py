@@ -195,6 +195,9 @@ class WaitCollector:
         root_of = {waiter: root for root in roots for waiter in root.waiters}
         gone = (root for root in roots if root.due and root.kind != "deadlock")
         guests = {root.component for root in gone if self._view.is_guest(root.component)}
+        for each in roots:
+            if each.closed_life:
+                self._registry.end_cuts(each.component, each.rank, each.closed_life)
         for guest in sorted(guests):
             self._registry.detach(m.Detach(0, guest))  # A guest's death does not end the run.
         speakers = dict(sorted((waiter.key for waiter in root_of), reverse=True))

@@ -86,6 +86,17 @@ class CycleFinder:
                         "intervals overdue. Have all its ranks call checkpoint(), or raise its "
                         "checkpoint_every."
                     )
+            is_read = any(
+                (each.producer, each.input.output, each.consumer) == held
+                for each in view.couplings.values()
+            )
+            if wait.call == "put" and view.spec.rewinds_by_itself and not is_read:
+                return (
+                    f"{held[0]} is too far past the last cut, at t={view.last_cut()}. Have all of "
+                    f"{reader}'s ranks take each checkpoint that is due, or raise checkpoint_every."
+                )
+        if all(self._waits[waiter].call == "put" for waiter in cycle):
+            return "Raise max_behind, shorten a lag, or have one model get before it puts."
         return "Put before getting, give one input a lag, or raise max_behind."
 
 

@@ -41,6 +41,8 @@ class Root:
     """The one that it holds up, if it is a rank."""
     in_transit: bool = False
     """Whether it is only an answer that has not come, from brokers that are up."""
+    closed_life: int = 0
+    """If it has closed short of the cut that a put waits for."""
 
     @property
     def due(self) -> bool:
@@ -115,6 +117,16 @@ class RootCauseClassifier:
         if coupling.held_from(unread) > time:
             state = "is two intervals overdue with its checkpoint"
         return Root("behind", *key, unread, f"{state} ({where})")
+
+    def short_of_cut(self, key: Rank, coupling: Coupling, time: int, waited: float) -> Root:
+        """A rank that waits for nobody, while a put waits for the run's next cut."""
+        report = self._ranks.get(key)
+        if report and report.closed and not report.is_old:
+            return Root("closed", *key, time, "has closed", closed_life=report.life)
+        if report and report.joined and not report.closed and report.away == 0:
+            where = f"process {report.pid} on {report.host}"
+            return Root("behind", *key, time, f"has yet to come to the run's next cut ({where})")
+        return self.rank(key, coupling, True, time, waited)
 
     def _closed(self, key: Rank, coupling: Coupling, puts: bool, time: int, waited: float) -> Root:
         """A get will soon have the end of the stream, and a put will soon pass a guest."""

@@ -11,6 +11,7 @@ from functools import partial
 from math import inf
 
 from gridlink.cluster.diagnosis.cycles import CycleFinder, Edges, Standing, is_overdue, reverse
+from gridlink.cluster.diagnosis.next_cut import awaited_ranks
 from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root, RootCauseClassifier, Waiter
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
@@ -109,6 +110,8 @@ class WaitForGraph:
         if not waiters:
             return
         seconds = max(self._waits[each].seconds - self._waits[each].unasked for each in waiters)
+        if edge.after_cut is not None:
+            return self._link_cut(coupling, edge, waiters, seconds)
         time = edge.time if puts else coupling.window(edge.time)[1]
         blockers = self._blockers(coupling, edge, time)
         needs: list[object] = [
@@ -135,6 +138,22 @@ class WaitForGraph:
                 self._readers[group] = partial(self._root, reader, coupling, puts, time, seconds)
             for waiter in waiters:
                 self._needs[waiter].append(group)
+
+    def _link_cut(
+        self, coupling: Coupling, edge: WaitEdge, waiters: list[Waiter], seconds: float
+    ) -> None:
+        if edge.after_cut != self._view.last_cut() or self._view.cuts_have_ended():
+            return  # Its holder is about to hear.
+        self._needs[group := object()] = [
+            Waiter(key)
+            if key in self._blocked
+            else self._roots.setdefault(
+                (key, "cut"), self._judge.short_of_cut(key, coupling, edge.time, seconds)
+            )
+            for key in awaited_ranks(self._view, self._ranks)
+        ]
+        for waiter in waiters if self._needs[group] else ():
+            self._needs[waiter].append(group)
 
     def _blockers(self, coupling: Coupling, edge: WaitEdge, time: int) -> list[Rank]:
         producer, consumer = coupling.producer, coupling.consumer

@@ -209,10 +209,9 @@ def _another_meaning(key: str, old: object, new: object) -> str:
 
 def _of_output(key: str, old: OutputSpec, new: OutputSpec) -> Iterator[str]:
     if old.ahead != new.ahead:
-        change = "gains its first" if new.ahead else "loses its last"
         yield (
-            f"{key} {change} reader for which it is put ahead, by `between` and its own "
-            f"checkpoint_every. That changes what cuts keep. {_NEW_NAME}"
+            f"{key} is now put ahead, for an input with `between` or by its own `ahead`. That "
+            f"changes what cuts keep. {_NEW_NAME}"
         )
     elif old.ahead and old.every != new.every:
         yield _another_meaning(f"{key}.every", old.every, new.every)

@@ -169,6 +169,7 @@ def _standing(
             standing.cursors[name] = level.positions[key]
             standing.early[name] = min(each.early for each in cursors)
             standing.finished[name] = min(each.finished for each in cursors)
+            standing.finished_early[name] = min(each.finished_early for each in cursors)
             standing.offered[name] = max(each.offered for each in cursors)
     for key, resume in retiming.resumes.items():
         if key.startswith(prefix):

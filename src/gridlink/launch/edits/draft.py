@@ -186,7 +186,8 @@ class Edit:
             cuts = tuple(sorted({*(old.cuts if has_state else view.cuts()), time}))
         kept = {each.name: self._feeds[each.key] for each in inputs if each.key in self._feeds}
         same_ranks = known and spec.ranks == view.specs[name].ranks
-        detaching = old.detaching if old.detached else {}
+        is_kept = old.detached_ranks if same_ranks else ()
+        detaching = {r: each for r, each in old.detaching.items() if old.detached or r in is_kept}
         if detaching and not same_ranks:
             last = max(detaching.values(), key=lambda each: each.last_read)
             detaching = dict.fromkeys(range(spec.ranks), last)
@@ -198,6 +199,8 @@ class Edit:
             detached=old.detached,
             detached_ranks=self._stored_run.detached_ranks(name, spec.ranks),
             detaching=detaching,
+            has_left=old.has_left,
+            ends_cuts=old.ends_cuts,
             timeless=old.timeless,
             eastward=old.eastward,
             had_halo_owners=not known or self._stored_run.has_halo_owners(name),

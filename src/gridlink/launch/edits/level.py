@@ -299,7 +299,7 @@ class Level:
             if view.specs[name].checkpoint_every
             or (specs[name].checkpoint_every and self.puts[name])
         }
-        if self.run.recovers_together and len(restarts) > 1:
+        if self.run.rewinds_by_itself and len(restarts) > 1:
             raise uneven(
                 f"{restarts[max(restarts)]} did not stop at t={min(restarts)} with the others, "
                 'and recover = "together" has every job begin at a cut'

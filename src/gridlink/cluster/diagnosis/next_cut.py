@@ -1,0 +1,35 @@
+"""Whom the run's next cut waits for. A producer that keeps too many cuts waits for it."""
+
+from collections.abc import Mapping
+
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.config.cuts import cut_period
+from gridlink.config.times.periods import next_due
+from gridlink.wire.report import RankReport
+
+
+def awaited_ranks(
+    view: ClusterMetadata, reports: Mapping[tuple[str, int], RankReport]
+) -> list[tuple[str, int]]:
+    """Those of the hindmost models that lack its checkpoint, or its put `ahead`."""
+    names = view.checkpointing_names()
+    reached = min((view.components[name].reached for name in names), default=0)
+    cut = next_due(cut_period(view.spec), reached)
+
+    def lacks(name: str, report: RankReport | None) -> bool:
+        return (
+            report is None
+            or max([view.components[name].checkpoint, *report.checkpoints]) < cut
+            or any(
+                output.ahead and report.outputs.get(key, 0) < output.boundary(cut)
+                for key, output in view.specs[name].outputs.items()
+            )
+        )
+
+    return [
+        (name, rank)
+        for name in names
+        if view.components[name].reached < cut
+        for rank in range(view.specs[name].ranks)
+        if lacks(name, reports.get((name, rank)))
+    ]

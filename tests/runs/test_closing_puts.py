@@ -1,0 +1,226 @@
+"""A chain of jobs reads what one long job reads, though its model makes a put after its loop."""
+
+import json
+import sys
+
+import pytest
+
+import gridlink
+from tests.harness import cli
+from tests.runs.stories import GRID, check, model, values
+
+RUN = """
+run.end = {end}
+storage.recover = "{recover}"
+timeouts.lost = 20
+
+[components.ice]
+ranks = 1
+command = "{python} models.py ice {habit}"
+checkpoint_every = 12
+outputs.cover = {{ every = {every}, scalars = true, fields = ["x"] }}
+inputs.wind = {{ from = "air.wind", lag = {wind_lag}, max_behind = 9 }}
+
+[components.air]
+ranks = 1
+command = "{python} models.py air"
+checkpoint_every = 12
+outputs.wind = {{ every = 1, scalars = true, fields = ["x"] }}
+inputs.ice = {{ from = "ice.cover", every = 1, between = "{rule}", lag = {lag} }}
+"""
+MODELS = """
+import json, sys, gridlink
+
+def put(t, state, gets):
+    if gets and link.due("wind", t):
+        link.get("wind", t)
+    elif "get-first" in sys.argv and t >= link.couplings["wind"].first:
+        state = -1
+    link.put("cover", t, {"x": state})
+
+with gridlink.join(sys.argv[1]) as link:
+    if "early" in sys.argv:
+        link.put("cover", link.restart_time, {"x": link.restart_time})
+    for t in link.times(1):
+        if link.component == "air":
+            for later in range(max(t, link.next_time("wind")), min(t + 4, link.run.end)):
+                link.put("wind", later, {"x": 0})
+            if link.due("ice", t):
+                with open(f"read-{t}", "w") as file:
+                    json.dump(float(link.get("ice", t)["x"]), file)
+        elif "get-first" in sys.argv and link.due("cover", t):
+            put(t, t, gets=True)
+        else:
+            if "early" not in sys.argv and link.due("cover", t):
+                put(t, t, gets=False)
+            if link.due("wind", t):
+                link.get("wind", t)
+            if "early" in sys.argv and not (t + 1) % 2:
+                link.put("cover", t + 1, {"x": t + 1})
+        if link.checkpoint_due(t + 1):
+            link.checkpoint(t + 1)
+    if link.component == "ice":
+        if link.due("cover", last := link.next_time("cover")) or "unasked" in sys.argv:
+            put(last, link.run.end, gets="get-first" in sys.argv)
+"""
+
+
+def prepare(start_run, **settings):
+    usual = {"end": 30, "recover": "together", "habit": "", "every": 2, "lag": 0, "wind_lag": 0}
+    run = start_run(RUN.format(python=sys.executable, **usual | settings), up=False)
+    (run.path / "models.py").write_text(MODELS)
+    return run
+
+
+def job(run, *options):
+    return cli("run", run.file, "--dir", run.dir, *options, cwd=run.path)
+
+
+def reads(run):
+    return {int(file.name[5:]): json.loads(file.read_text()) for file in run.path.glob("read-*")}
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"rule": "hold", "every": 5},
+        {"rule": "hold", "every": 5, "recover": "alone"},
+        {"rule": "linear", "every": 5, "lag": 5},
+        {"rule": "hold", "habit": "get-first"},
+        {"rule": "hold", "habit": "early"},
+        {"rule": "hold", "habit": "unasked", "recover": "alone"},
+        {"rule": "linear"},
+        {"rule": "linear", "habit": "get-first", "wind_lag": 1},
+    ],
+    ids=lambda settings: "-".join(map(str, settings.values())),
+)
+def test_every_read_of_a_chain_has_the_values_of_its_own_time(start_run, settings):
+    run = prepare(start_run, end=20, **settings)
+    jobs = [job(run, "--for", "12s") for _ in range(2)]
+    assert [each.returncode for each in jobs] == [75, 0], [each.stderr for each in jobs]
+    lag, held = settings.get("lag", 0), settings.get("every", 2) * (settings["rule"] == "hold")
+    assert reads(run) == pytest.approx({t: t - t % (held or 1) - lag for t in range(lag, 20)})
+
+
+@pytest.mark.parametrize(
+    ("settings", "remedy"),
+    [
+        ({"every": 5, "wind_lag": 5}, "Make --for a multiple of the output's period"),
+        ({"habit": "get-first"}, 'has to come before the get of "wind"'),
+    ],
+    ids=["for a later time", "without its get"],
+)
+def test_a_closing_put_that_a_long_job_might_not_make_is_refused(start_run, settings, remedy):
+    run = prepare(start_run, rule="linear", **settings)
+    refused = job(run, "--for", "12s")
+    assert refused.returncode == 1 and remedy in refused.stderr
+    made = {int(f.name[5:]): float(x) for f in run.path.glob("read-*") if (x := f.read_text())}
+    assert made == pytest.approx({t: t for t in made})
+
+
+def test_a_raised_end_does_not_pass_over_a_closing_put_that_was_a_guess(start_run):
+    run = prepare(start_run, rule="linear", habit="get-first", end=24)
+    assert job(run).returncode == 0
+    run.file.write_text(run.file.read_text().replace("end = 24", "end = 30"))
+    for _ in range(2):
+        refused = job(run)
+        assert refused.returncode == 1 and "when run.end was earlier" in refused.stderr
+    assert cli("rewind", "--dir", run.dir, "--to", "12s").returncode == 0
+    assert job(run).returncode == 0
+    assert [reads(run)[t] for t in range(29)] == pytest.approx([*range(29)])
+
+
+LAGGED = """
+storage.recover = "together"
+timeouts.lost = 5
+
+[components.ocean]
+ranks = 1
+checkpoint_every = 60
+outputs.out = { every = 10, fields = ["x"] }
+
+[components.air]
+ranks = 1
+checkpoint_every = 60
+inputs.line = { from = "ocean.out", every = 5, between = "linear", max_behind = 9 }
+"""
+
+
+def test_a_lagged_reader_that_has_closed_leaves_room_for_the_closing_put(story):
+    run = story(LAGGED + model("land", reads={"ocean": {"lag": 40}}, checkpoint_every=60))
+    ocean, land, _ = map(run.link, ["ocean", "land", "air"])
+    for t in range(0, 60, 10):
+        if land.due("ocean", t):
+            land.get("ocean", t)
+        ocean.put("out", t, {"x": values(t)})
+    land.checkpoint(60), land.close(), ocean.checkpoint(60)
+    ocean.put("out", 60, {"x": values(60)})
+    assert ocean.next_time("out") == 70
+
+
+def test_a_cut_needs_no_put_that_no_reader_has_used(story):
+    run = story(LAGGED.replace('"linear"', '"linear", lag = 10'))
+    with run.link("ocean") as ocean, run.link("air") as air:
+        for t in range(0, 60, 5):
+            if ocean.due("out", t):
+                ocean.put("out", t, {"x": values(t)})
+            if air.due("line", t):
+                air.get("line", t)
+        ocean.checkpoint(60), air.checkpoint(60)
+    run.down()
+    assert run.up().link("ocean").restart_time == 60
+
+
+LOGGED = """
+[components.ocean]
+ranks = 1
+checkpoint_every = 40
+outputs.out = { every = 10, fields = ["x"] }
+
+[components.log]
+ranks = 1
+inputs.sea = { from = "ocean.out", every = 2, between = "hold", lag = 10, max_behind = 9 }
+"""
+
+
+@pytest.mark.parametrize(("rule", "again"), [("hold", 50), ("linear", 42), ("next", 40)])
+def test_a_rewind_repeats_only_the_reads_between_puts_that_it_forgets(story, rule, again):
+    run = story(LOGGED.replace("hold", rule))
+    with run.link("ocean") as ocean, run.link("log") as log:
+        for t in range(0, 70, 10):
+            ocean.put("out", t, {"x": values(t)})
+        ocean.checkpoint(40)
+        for t in range(10, 60, 2):
+            log.get("sea", t)
+    run.down()
+    assert f'log gets "sea" again from t={again},' in cli("rewind", "--dir", run.dir).stdout
+    assert run.up().link("log").next_time("sea") == again
+
+
+def test_closed_at_is_where_a_reader_between_puts_closed_and_not_where_it_crashed(story):
+    run = story(LOGGED)
+    run.link("ocean").put("out", 0, {"x": values(0)})
+    with run.link("log") as log:
+        log.get("sea", 10)
+    log = run.link("log")
+    check(log.get("sea", 12), 0), log.get("sea", 14), log.abort()
+    log = run.link("log")
+    assert (log.closed_at("sea"), log.next_time("sea")) == (12, 16)
+
+
+def test_a_killed_reader_between_puts_may_go_on_after_its_last_get_but_no_later(story):
+    run = story(LOGGED)
+    run.link("ocean").put("out", 0, {"x": values(0)})
+
+    def dies():
+        import os
+
+        link = gridlink.join("log", rank=0, grid=GRID)
+        link.get("sea", 10), link.get("sea", 12)
+        os._exit(0)
+
+    run.spawn(dies).result()
+    log = run.link("log")
+    with pytest.raises(gridlink.UsageError, match="would skip the read"):
+        log.get("sea", 16)
+    check(log.get("sea", 14), 0)

@@ -1,0 +1,148 @@
+"""A run that rewinds by itself can always go back to its last cut, and all of it goes back."""
+
+import pytest
+
+import gridlink
+from gridlink.client import admin
+from gridlink.config.cuts import most_cuts
+from tests.harness import wait_until
+from tests.runs.stories import NORTH, SOUTH, Pending, cause, check, model, put, read, values
+
+MODES = {"together": {}, "replay": {"replay": "rewind"}}
+both_modes = pytest.mark.parametrize("mode", MODES)
+
+
+def run_of(story, mode, air, more="", ocean=None, **input):
+    """The ocean takes a checkpoint at each put, unless it is told otherwise."""
+    text = 'storage.recover = "together"\n' * (mode == "together")
+    ocean = {"checkpoint_every": 10, **MODES.get(mode, {}), **(ocean or {})}
+    text += model("ocean", puts=True, **ocean)
+    return story(text + model("air", reads={"ocean": input}, **air) + more)
+
+
+def crash_and_rewind(run, *links):
+    for link in links:
+        link.abort()
+    return admin.rewind(run.folder, None)[0]
+
+
+def step(ocean, *times, **cells):
+    for t in times:
+        put(ocean, t, **cells)
+        if ocean.checkpoint_due(t + 10):
+            ocean.checkpoint(t + 10)
+
+
+@pytest.mark.parametrize("mode", ["replay", "by hand"])
+def test_a_model_that_leads_by_many_cuts_keeps_its_part_filled_means(story, mode):
+    mean = {"every": 1000, "reduce": "mean", "lag": 10}
+    log = model("log", command="gridlink archive", reads={"air": mean})
+    run = run_of(story, mode, {"checkpoint_every": 10, "puts": True}, log, **mean)
+    ocean, air, log = map(run.link, ["ocean", "air", "log"])
+    step(air, *range(0, 900, 10))
+    step(ocean, 0, 10, 20)
+    assert crash_and_rewind(run, ocean, air, log) == 30
+    step(run.link("air"), *range(30, 1000, 10))
+    check(run.link("log").get("air", 1000), 495)
+
+
+@pytest.fixture
+def free_rank(story):
+    """The air reads only the south. Only a long mean holds the northern rank back."""
+    mean = {"ocean": {"every": 400, "reduce": "mean", "lag": 10}}
+    log = model("log", command="gridlink archive", reads=mean)
+    run = run_of(story, "together", {"checkpoint_every": 10}, log, {"ranks": 2})
+
+    def join():
+        oceans = [run.link("ocean", rank, cells=c) for rank, c in enumerate([SOUTH, NORTH])]
+        return *oceans, run.link("air", cells=SOUTH[:1]), run.link("log")
+
+    links = join()
+    return run, join, links, Pending(step, links[1], *range(0, 400, 10), cells=NORTH)
+
+
+def follow(south, air, *times):
+    for t in times:
+        step(south, t, cells=SOUTH), read(air, t, cells=SOUTH[:1]), air.checkpoint(t + 10)
+
+
+def test_a_rank_that_no_model_holds_back_waits_for_the_next_cut(free_rank):
+    run, join, (south, north, air, log), ahead = free_rank
+    assert "has yet to come to the run's next cut" in cause(run, "behind").text
+    assert not ahead.done()
+    assert max(r.outputs.get("out", 0) for r in run.status().ranks) == 10 * most_cuts(run.spec)
+    follow(south, air, 0, 10, 20)
+    assert crash_and_rewind(run, south, north, air, log) == 30
+    south, north, air, log = join()
+    ahead = Pending(step, north, *range(30, 400, 10), cells=NORTH)
+    follow(south, air, *range(30, 400, 10))
+    ahead.result()
+    check(log.get("ocean", 400), 195)
+
+
+def test_it_waits_for_no_model_that_has_closed_which_then_needs_a_rewind(free_rank):
+    run, join, (south, north, air, log), ahead = free_rank
+    follow(south, air, 0, 10)
+    air.close()
+    ahead.result()
+    with pytest.raises(gridlink.ReplayMismatch, match="gridlink rewind"):
+        run.link("air", cells=SOUTH[:1])
+    assert crash_and_rewind(run, south, north, log) == 20
+    assert join()[2].restart_time == 20
+
+
+@pytest.mark.parametrize("closes", [False, True])
+@pytest.mark.parametrize("mode", [*MODES, "by hand"])
+def test_a_rewind_takes_back_a_detach_that_has_passed_its_own_checkpoint(story, mode, closes):
+    run = run_of(story, mode, {"checkpoint_every": 10, "puts": True}, "", {"checkpoint_every": 30})
+    ocean, air = run.link("ocean"), run.link("air")
+    for t in range(0, 50, 10):
+        step(ocean, t), read(air, t), air.checkpoint(t + 10)
+    air.detach()
+    if closes:
+        air.close()
+    assert crash_and_rewind(run, ocean, air) == 30
+    ocean, air = run.link("ocean"), run.link("air")
+    ocean.put("out", 30, {"x": values(3000)})
+    check(air.get("ocean", air.restart_time), 3000)
+
+
+@both_modes
+@pytest.mark.parametrize(
+    "air", [{"checkpoint_every": 10}, {"command": "gridlink archive"}], ids=str
+)
+def test_a_finished_reader_reads_the_new_history(story, mode, air):
+    run = run_of(story, mode, air | {"detach_on_close": True}, "", {"checkpoint_every": 30})
+    ocean = run.link("ocean")
+    with run.link("air") as link:
+        for t in range(0, 50, 10):
+            step(ocean, t), read(link, t)
+            if link.checkpoint_due(t + 10):
+                link.checkpoint(t + 10)
+    assert admin.browse(run.folder, 60).components["air"].detached
+    assert crash_and_rewind(run, ocean) == 30
+    run.link("ocean").put("out", 30, {"x": values(3000)})
+    link = run.link("air")
+    check(link.get("ocean", link.next_time("ocean")), 3000)
+
+
+@both_modes
+def test_a_detach_before_the_cut_outlasts_the_rewind(story, mode):
+    run = run_of(story, mode, {"checkpoint_every": 10, "puts": True})
+    ocean, air = run.link("ocean"), run.link("air")
+    step(ocean, 0, 10), read(air, 0), air.detach(), air.checkpoint(10)
+    wait_until(lambda: not admin.browse(run.folder, 60).components["air"].is_fed)
+    assert crash_and_rewind(run, ocean, air) == 10
+    put(ocean := run.link("ocean"), *range(10, 200, 10))
+    assert ocean.next_time("out") == 200
+
+
+@both_modes
+def test_no_rank_of_a_crashed_model_goes_on_without_a_rewind(story, mode):
+    run = run_of(story, mode, {"checkpoint_every": 10}, "", {"ranks": 2})
+    south, north = run.link("ocean", 0, cells=SOUTH), run.link("ocean", 1, cells=NORTH)
+    put(south, 0, cells=SOUTH)
+    south.abort(), north.abort()
+    for rank, cells in (1, NORTH), (0, SOUTH), (1, NORTH):
+        with pytest.raises(gridlink.ReplayMismatch, match="gridlink rewind"):
+            run.link("ocean", rank, cells=cells)
