@@ -29,8 +29,7 @@ such an output now has ordinary cuts (`puts_ahead`).
 **Cost.** If the run rewinds by itself, a job must make its last put even where only `"hold"` reads it, or its last checkpoint does not count. And a
 model with several checkpoints for each put must make that put first if a reader uses it early, as the stand-in now does.
 
-**Still open.** A second tester found two more costs, which are in `tests/known_issues/test_deferred_checkpoints.py`. The put that a checkpoint is
-deferred for waits, even with `wait=False`. And since `puts_ahead` depends on `checkpoint_every`, some edits of that are refused.
+**Replaced.** Deferring had [more costs](a-checkpoint-returned-unsaved.md), and gave way to [a cut that waits](../a-cut-holds-the-puts-it-needs.md).
 
 A deferred checkpoint's `receipt.wait()` returns at once, as the plain call does. It also did so after a close had dropped the checkpoint, and now raises.
 
