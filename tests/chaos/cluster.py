@@ -18,6 +18,7 @@ from gridlink.broker.planning import plan_loader
 from gridlink.broker.planning.plan_job import PlanRequest
 from gridlink.client import admin
 from gridlink.cluster.store.embedded_etcd.credentials import seed_login
+from gridlink.cluster.store.embedded_etcd.seat import read_note
 from gridlink.cluster.store.etcd_http import Gateway
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.config.runfile import load
@@ -49,6 +50,8 @@ class Cluster:
         self.power_cuts = self.layout = 0
         self.brokers = {}
         """Those that should be running."""
+        self.voters = list(SEEDS)
+        """As `three_vote` last found them. A drain moves a seat."""
         self._supervisors = {machine: [] for machine in self.machines}
         self._log_starts = {}
         workload.save(self.records)
@@ -184,7 +187,7 @@ class Cluster:
 
     def etcd_leader(self):
         def leader():
-            for seed in SEEDS:
+            for seed in self.voters:
                 with suppress(StoreUnavailable):
                     found = self._ask_etcd(seed, "status")
                     if found.get("leader") == found["header"]["member_id"]:
@@ -205,9 +208,20 @@ class Cluster:
         if self.network:
             self.wait("etcd to change its leader", leads)
 
-    def etcd_serves(self, seed):
+    def has_moved_seats(self):
+        return any((note := read_note(self.disk(m))) and note.seating.number for m in self.machines)
+
+    def three_vote(self):
         if not self.network:
             return True
+        status = self.status()
+        seated = [b.name for b in status.brokers if b.votes and b.state == "up"] if status else []
+        found = sorted(map(self.names.index, seated))
+        if is_whole := len(found) == len(SEEDS) and all(map(self._etcd_serves, found)):
+            self.voters = found
+        return is_whole
+
+    def _etcd_serves(self, seed):
         lines = self.log(seed).read_bytes()[self._log_starts[seed] :].splitlines()
         states = [line for line in lines if b".member: etcd member:" in line]
         return bool(states) and states[-1].endswith(b"serving")
@@ -261,8 +275,9 @@ class Cluster:
         return value
 
     def _ask_etcd(self, seed, method, **request):
-        login = seed_login(self.disk(0) / "etcd")
-        with closing(Gateway([f"https://{address(seed)}:{PORT + 1}"], login)) as gateway:
+        login = seed_login(self.disk(seed) / "etcd")
+        port = self.folders[seed].card(self.names[seed]).voter.port
+        with closing(Gateway([f"https://{address(seed)}:{port}"], login)) as gateway:
             return gateway.call(f"maintenance/{method}", request)
 
     def _listens(self, machine):

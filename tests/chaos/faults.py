@@ -23,7 +23,7 @@ from gridlink.launch.recover import recover
 from gridlink.wire import stamp
 from gridlink.wire.identity import Identity, new_id
 from tests.chaos import interrupts
-from tests.chaos.cluster import PATIENCE, PORT, SEEDS, Breakdown, send
+from tests.chaos.cluster import PATIENCE, PORT, Breakdown, send
 
 _BEYOND = 20
 """More steps than the models can take on what they have already been sent or allowed."""
@@ -74,7 +74,7 @@ class Faults:
 
     def drain(self, machine):
         cluster = self._cluster
-        if machine in SEEDS:  # Until then the drain is refused.
+        if machine in cluster.voters:  # Until then the drain is refused.
             cluster.wait("the seeds to vote", cluster.seeds_vote)
         broker = cluster.brokers.pop(machine)
         try:
@@ -93,7 +93,9 @@ class Faults:
         cluster.kill(machine, ranks=False)
         cluster.wait("two copies", cluster.has_two_copies)
         print(f"    two copies are back after {time.monotonic() - began:.2f} s", flush=True)
-        second = self._chance.choice([m for m in cluster.machines if m not in (*SEEDS, machine)])
+        second = self._chance.choice(
+            [m for m in cluster.machines if m not in (*cluster.voters, machine)]
+        )
         cluster.kill(second, ranks=False)
         yield
         self._restart(machine)
@@ -234,9 +236,10 @@ class Faults:
         send(processes, signal.SIGCONT)
 
     def lose_quorum(self, machine):
-        """Two seeds lose etcd's files and nothing else. The operator recovers from the third."""
-        cluster, survivor = self._cluster, SEEDS[machine % len(SEEDS)]
-        for seed in set(SEEDS) - {survivor}:
+        """Two voters lose etcd's files and nothing else. The operator recovers from the third."""
+        cluster = self._cluster
+        survivor = cluster.voters[machine % len(cluster.voters)]
+        for seed in set(cluster.voters) - {survivor}:
             members = cluster.processes(seed, ranks=False)[1:]
             send(members, signal.SIGSTOP)
             (cluster.disk(seed) / "etcd/disk").rename(cluster.disk(seed) / "etcd/lost")
@@ -387,7 +390,9 @@ class Faults:
     def down_on_stuck_disk(self, machine):
         """`down` must leave two copies elsewhere. The power then fails, and another disk too."""
         cluster = self._cluster
-        other = self._chance.choice([m for m in cluster.machines if m not in (*SEEDS, machine)])
+        other = self._chance.choice(
+            [m for m in cluster.machines if m not in (*cluster.voters, machine)]
+        )
         with cluster.disks[machine].frozen():
             time.sleep(self._chance.choice([0, 0.5, 2]))
             admin.stop(cluster.folders[other], PATIENCE)

@@ -132,7 +132,7 @@ class Nemesis:
         cluster, faults = self._cluster, Faults(self._cluster, random.Random(chance.random()))
         kinds = kinds or self._draw(chance)
         targets = [self._target(kind, chance) for kind in kinds]
-        if kinds[0] in SOLOS | EXTRAS or any(target in SEEDS for target, _ in targets):
+        if kinds[0] in SOLOS | EXTRAS or any(target in cluster.voters for target, _ in targets):
             self._await_etcd()
         if chance.random() < 0.3:
             cluster.copy_disk(chance.choice(cluster.machines))
@@ -151,6 +151,8 @@ class Nemesis:
         for fault in self.faults[first:]:
             fault.settled = time.time()
         fault.stored = cluster.stored()
+        if cluster.has_moved_seats():  # A lost disk may then move another.
+            self._await_etcd()
 
     def _draw(self, chance):
         def one_of(names):
@@ -184,7 +186,7 @@ class Nemesis:
 
     def _await_etcd(self):
         cluster = self._cluster
-        cluster.wait("etcd's members to serve", lambda: all(map(cluster.etcd_serves, SEEDS)))
+        cluster.wait("etcd's members to serve", cluster.three_vote)
 
     def _settle(self):
         """Wait until every rank has got further than any had, and two copies are back."""
