@@ -15,3 +15,7 @@ most a quarter of `timeouts.lost`.
 
 **Test.** `test_a_seed_that_has_found_the_store_slow_gives_the_coordinator_longer`, in
 tests/cluster/test_seats_and_stops.py.
+
+**What failed.** That alone left three coordinators in 150 s, but checkpoints took 14 s, 36 s, and then for ever. Each swap was
+given up after 3 s, and begun again. A swap now has three times as long as the last one took, up to 20 s, and the script holds:
+`test_a_swap_that_slow_disks_have_outlasted_is_given_longer`.

@@ -15,3 +15,5 @@ given up is replaced at once. The last seed cannot be drained.
 
 **Test.** `test_a_drained_voters_seat_has_a_vote_again_when_the_command_returns`, in
 tests/launch/test_seats_change_hands.py.
+
+The chaos harness took the seeds for the voters, and so waited for ever after a seed's drain. It now follows the seats.

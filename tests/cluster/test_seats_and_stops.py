@@ -12,6 +12,8 @@ from gridlink.cluster.election import Candidate
 from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.recovery.voters import Voters
 from gridlink.cluster.stopping import Stopping
+from gridlink.cluster.store import etcd_store
+from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.util import mounts
 from gridlink.wire import identity
 from gridlink.wire import messages as m
@@ -159,3 +161,21 @@ def test_the_last_seed_is_not_drained():
     for seed in cluster.all[1:3]:
         cluster.brokers.closed(seed.peer)
     assert "last of the seeds" in cluster.brokers.needs("m0")
+
+
+def test_a_swap_that_slow_disks_have_outlasted_is_given_longer(monkeypatch):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+
+    def call(_method, request, timeout=3):
+        took = 4 if "compare" in request else 0
+        clock.now += min(took, timeout)
+        if timeout < took:
+            raise StoreUnavailable
+        return {"succeeded": True, "responses": [{"response_range": {}}] * 2}
+
+    monkeypatch.setattr(etcd_store, "time", clock)
+    monkeypatch.setattr(etcd_store, "Gateway", lambda *_: Mock(call=call))
+    store = etcd_store.EtcdStore([], "run")
+    with pytest.raises(StoreUnavailable):
+        store.swap("guard", None, {"key": b"value"})
+    assert store.swap("guard", None, {"key": b"value"})

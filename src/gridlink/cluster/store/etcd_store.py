@@ -23,6 +23,7 @@ __all__ = ["EtcdStore", "Login", "run_prefix"]
 NONCE_BYTES = 8
 NONCES_KEPT = 32 * NONCE_BYTES
 
+_LONGEST_SWAP = 20.0
 _LARGE = 1024
 _DEFLATED = b"\xc1"
 """No MessagePack begins with this, so neither does any value of a run folder in format 1."""
@@ -42,6 +43,8 @@ class EtcdStore:
         self._nonce_key = f"{prefix}/stamps".encode()
         self._last: tuple[tuple[str, bytes | None], bytes | None] | None = None
         """The guard and its value, and the nonces, as its last swap left them."""
+        self._patience = TIMEOUT
+        """It grows on slow disks, where a swap that is given up and begun again never ends."""
 
     def get(self, key: str) -> bytes | None:
         value = first_value(self._gateway.call("kv/range", {"key": self._keys + key.encode()}))
@@ -59,7 +62,16 @@ class EtcdStore:
     def swap(self, guard: str, expected: bytes | None, writes: Mapping[str, bytes]) -> bool:
         if len(writes) > MAX_WRITES:
             raise ValueError(f"A swap takes at most {MAX_WRITES} keys, not {len(writes)}.")
-        deadline = time.monotonic() + TIMEOUT
+        began, patience = time.monotonic(), self._patience
+        try:
+            return self._swap(guard, expected, writes, began + patience)
+        finally:
+            took = time.monotonic() - began
+            self._patience = min(max(TIMEOUT, 3 * took, patience / 2), _LONGEST_SWAP)
+
+    def _swap(
+        self, guard: str, expected: bytes | None, writes: Mapping[str, bytes], deadline: float
+    ) -> bool:
         puts = [_put(self._keys + key.encode(), _deflated(value)) for key, value in writes.items()]
         reads = [
             {"request_range": {"key": key}}
@@ -69,7 +81,9 @@ class EtcdStore:
         if last and last[0] == (guard, expected):
             held, nonces = expected and _deflated(expected), last[1]
         else:
-            held, nonces = _values(self._gateway.call("kv/txn", {"success": reads}))
+            held, nonces = _values(
+                self._gateway.call("kv/txn", {"success": reads}, deadline - time.monotonic())
+            )
         while (held and _inflated(held)) == expected:
             # The key holds the latest nonces, oldest first, so a doubled swap can find its own.
             nonce = secrets.token_bytes(NONCE_BYTES)
