@@ -15,3 +15,6 @@ file by its shape. They advise a new name for the component.
 
 **Test.** `test_another_grid_in_an_archivers_command_is_refused_before_the_job` in
 tests/runs/test_edits_and_the_users_files.py.
+
+**Open.** A `--grid` that is taken out. No fix was tried.
+tests/known_issues/test_what_a_start_refuses.py has the expected failure.

@@ -22,3 +22,6 @@ stopped, is still refused.
 
 **What failed.** Mending in the coordinator, for any folder, let in a backup that was put over later steps, as
 test_old_records.py showed. The placement's `floor` was the first suspect for the second order. It was `Placer._usable`.
+
+**Open.** A copy during which the job stopped, or a shard moved. No fix was tried.
+tests/known_issues/test_what_a_start_refuses.py has the expected failure.

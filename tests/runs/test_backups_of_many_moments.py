@@ -24,6 +24,14 @@ def copy(run, *patterns):
     subprocess.run(["cp", "-a", *files, backup], check=True)
 
 
+def copy_live(run, patterns):
+    for name in run.broker_processes():
+        run.pause_broker(name)
+    copy(run, *patterns)
+    for name in run.broker_processes():
+        run.resume_broker(name)
+
+
 def restore(run):
     shutil.rmtree(run.dir)
     (run.path / "backup").rename(run.dir)
@@ -58,11 +66,7 @@ def copy_around_a_checkpoint(run, before, after):
         exchange(ocean, air, *range(ocean.next_time("out"), end, 10))
         ocean.checkpoint(end), air.checkpoint(end)
         exchange(ocean, air, end, end + 10)
-        for name in run.broker_processes():
-            run.pause_broker(name)
-        copy(run, *patterns)
-        for name in run.broker_processes():
-            run.resume_broker(name)
+        copy_live(run, patterns)
     ocean.close(), air.close(), run.down()
 
 

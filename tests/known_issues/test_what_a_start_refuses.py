@@ -1,0 +1,31 @@
+from gridlink import GridlinkError
+from gridlink.apps.choices import regular_grid
+from tests.harness import cli
+from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.runs import test_backups_of_many_moments as backups
+from tests.runs.stories import exchange, model, pair
+
+
+@open_bug("operator/02")
+def test_a_copy_goes_on_though_the_job_stopped_while_it_was_made(story):
+    run = story(pair(), **backups.ON_ONE_MACHINE)
+    with run.link("ocean") as ocean, run.link("air") as air:
+        exchange(ocean, air, 0, 10)
+        backups.copy_live(run, backups.RECORDS)
+    run.down()
+    backups.copy(run, *backups.STEPS)
+    found = outcome(backups.restore(run).up)
+    assert not isinstance(found, GridlinkError) or "records are older" in str(found)
+    promised(not isinstance(found, GridlinkError), found)
+
+
+@open_bug("lab/04")
+def test_check_refuses_an_archiver_whose_grid_is_taken_out_of_its_command(story):
+    text = model("ocean", puts=True)
+    text += model("air", reads={"ocean": {}}, command="gridlink archive --grid 12x6")
+    (run := story(text)).link("air", grid=regular_grid(12, 6)).close()
+    run.link("ocean").close()
+    run.down()
+    run.file.write_text(text.replace(" --grid 12x6", ""))
+    done = cli("check", run.file, "--dir", run.dir)
+    promised(done.returncode, done.stdout)
