@@ -10,7 +10,7 @@ from gridlink.launch.crash_report import RunFailed
 from gridlink.launch.launcher import LocalLauncher
 from gridlink.launch.supervision import chain
 from gridlink.wire.status import ComponentStatus, RankStatus, Status
-from tests.harness import gridlink_command
+from tests.harness import gridlink_command, wait_until
 from tests.runs.stories import GRID, exchange, model, pair
 from tests.runs.test_detaching import detached
 
@@ -192,6 +192,24 @@ def test_crashes_at_two_steps_are_not_taken_for_one(start_run, every, crashes):
     """
     write(run, ocean=ocean)
     assert job(run).result().count("Restarting it") == 2
+
+
+def test_a_mismatch_that_no_rewind_cures_ends_the_run(start_run):
+    keys = {"command": "python ocean.py", "checkpoint_every": 20, "replay": "rewind"}
+    run = start_run(model("ocean", puts=True, **keys), up=False)
+    ocean = """
+        note(0)
+        with join() as link:
+            for t in range(max(0, link.restart_time - 10), 30, 10):
+                if link.checkpoint_due(t): link.checkpoint(t)
+                link.put("out", t, {"x": [float(link.restart_time)]})
+            os._exit(1)
+    """
+    write(run, ocean=ocean)
+    command = job(run, "--restarts", 2)
+    wait_until(lambda: not command.alive or command.output.count("Rewound to") > 2)
+    assert len(notes(run, "ocean")) <= 3 and command.wait() == 1
+    assert "ReplayMismatch" in command.output
 
 
 def test_a_close_at_the_end_of_a_job_misleads_nobody(start_run):

@@ -85,9 +85,7 @@ def up(
             if not running:
                 _abandon_start(folder, isinstance(error, KeyboardInterrupt))
             raise
-        if not (
-            running or locks.supervised(folder)
-        ):  # The last job is over, and so are its closes.
+        if not (running or locks.supervised(folder)):  # The last job's closes end with it.
             admin.tell(folder, Relaunch(1, {}, job=[*run.components]), START_TIMEOUT)
 
 
