@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from gridlink.client.frame_pool import FramePool
-from gridlink.client.out.arrays import OutArrays, OutForms
+from gridlink.client.out.arrays import OutArrays, OutForms, copy_back
 from gridlink.config.spec import FieldSpec
 from gridlink.errors import UsageError
 from gridlink.plan.packing import Packer
@@ -40,7 +40,7 @@ def get(request):
         into = arrays.contiguous if out and request.param == "in place" else None
         frame = exchange.assemblers[0].frame(0, "packets", [packet], into)
         if into:
-            frame._out = into
+            copy_back(into, frame)
         elif out is not None:
             arrays.check(frame), arrays.fill(frame)
         packet[:] = 0
@@ -191,7 +191,7 @@ def test_out_is_filled_and_the_frame_shows_it(get, out):
     for name in FIELDS:
         assert frame[name].tolist() == usual[name].tolist()
     for name, array in out.items():
-        assert np.shares_memory(frame[name], array)
+        assert not np.shares_memory(frame[name], array)
         np.testing.assert_array_equal(np.asarray(array), usual[name].data)
         assert not np.ma.isMaskedArray(array) or array.count() == 13
 
@@ -269,7 +269,7 @@ def test_the_same_arrays_given_again_are_filled_and_earlier_masks_are_left_alone
         frame = get(value, out)
         assert list(frame) == list(out) and frame["a"].count() == 13 and kept.all()
         for name, array in out.items():
-            assert np.shares_memory(frame[name], array) and np.nanmax(array) == value
+            assert not np.shares_memory(frame[name], array) and np.nanmax(array) == value
         if value == 5:
             frame["a"].shape = (15,)
         assert frame["a"].shape == ((15,) if value == 5 else (3, 5))

@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from gridlink.client.frame_axes import FrameAxes
 from gridlink.client.frame_pool import Field as Field
-from gridlink.client.frame_pool import viewing
 from gridlink.config.spec import FieldSpec, Levels
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
@@ -40,8 +39,6 @@ class Frame(Mapping[str, Field]):
     """Where the rank's cells lie. The link says so, as it hands the frame over."""
     _renamed: Mapping[str, str] = {}
     """Likewise the standard names of its vectors' components."""
-    _out: Out | None = None
-    """The model's plain arrays that have some fields' values, until a field is asked for."""
 
     def __init__(
         self,
@@ -60,10 +57,6 @@ class Frame(Mapping[str, Field]):
         self._budgets, self._specs, self._parts = budgets, specs, parts
 
     def __getitem__(self, name: str) -> Field:
-        if out := self._out:
-            fields = self._fields
-            self._fields = fields | {n: viewing(out[n], fields[n]) for n in out if n in fields}
-            self._out = None
         try:
             return self._fields[name]
         except KeyError:

@@ -46,12 +46,6 @@ def assign(array: NDArray[Any], values: ArrayLike, missing: ArrayLike) -> None:
         np.ma.getmaskarray(array)[...] = missing
 
 
-def viewing(array: NDArray[Any], field: Field) -> Field:
-    """The field, whose values are in the caller's array."""
-    missing = vars(field)["_mask"].copy()  # The pool's goes with other values.
-    return _masked(array.view(_Bare), missing)
-
-
 class FrameBuffer:
     """One field group's fields for one frame. Their values lie end to end through `memory`."""
 

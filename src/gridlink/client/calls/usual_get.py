@@ -13,7 +13,7 @@ from gridlink.client.calls.turns import Turns, named
 from gridlink.client.frame import Deliver, Frame, Keep, Out, unchanged
 from gridlink.client.getting.input import Input
 from gridlink.client.net.session import Session
-from gridlink.client.out.arrays import OutArrays, OutForms
+from gridlink.client.out.arrays import OutArrays, OutForms, copy_back
 from gridlink.errors import GridlinkError
 from gridlink.util import signals
 from gridlink.wire import messages as m
@@ -137,7 +137,9 @@ class UsualGet:
             cursor.passed(time)
             if frame is None:
                 frame = self._assembler.frame(time, self._layout, rows, into)
-                frame._tile, frame._renamed, frame._out = *self._labels, into
+                frame._tile, frame._renamed = self._labels
+                if into and deliver is unchanged:  # The model gets the frame, and may keep it.
+                    copy_back(into, frame)
                 if words[PINNED] < 0:  # Near has given this rank up, and spared nothing.
                     handover.broken_off = True
                     return None

@@ -73,7 +73,7 @@ class OutArrays:
                 claim_mask(name, array, missing)
 
     def fill(self, frame: Frame) -> None:
-        """The frame's fields are then views of them. One that is too new for it is all missing."""
+        """An array whose field is too new for the frame is all missing."""
         fields, arrays = frame._fields, self._arrays
         for name, array in arrays.items():
             if name not in fields:
@@ -83,9 +83,13 @@ class OutArrays:
             else:
                 assign(array, fields[name], vars(fields[name])["_mask"])
         if not self._is_plain:
-            arrays = {name: np.asarray(array) for name, array in arrays.items()}
             mark_changed(self._given.values())
-        frame._out = arrays
+
+
+def copy_back(out: Out, frame: Frame) -> None:
+    """Gives a frame that was built in the model's arrays values of its own."""
+    for name, array in out.items():
+        np.copyto(frame._fields[name], array)
 
 
 def _check(out: Out, forms: Forms) -> None:
