@@ -6,6 +6,7 @@
  */
 #include "interpreter.h"
 
+#include <dlfcn.h>
 #include <fenv.h>
 #include <link.h>
 #include <pthread.h>
@@ -57,7 +58,15 @@ static int add_thread_locals(struct dl_phdr_info *object, size_t unused, void *s
 }
 
 /* PYTHONPATH, PYTHONHOME and the like are meant for whichever Python a job's modules provide. */
+/* Extension modules look for Python among the global symbols, where dlopen puts none by default. */
+static void share_python(void) {
+    Dl_info python;
+    if (dladdr(Py_GetVersion(), &python))
+        dlopen(python.dli_fname, RTLD_NOW | RTLD_GLOBAL | RTLD_NOLOAD);
+}
+
 static PyStatus start_interpreter(void) {
+    share_python();
     PyPreConfig early;
     PyPreConfig_InitPythonConfig(&early);
     early.configure_locale = 0;

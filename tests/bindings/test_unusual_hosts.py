@@ -9,7 +9,7 @@ import sysconfig
 import numpy as np
 
 from gridlink.broker.disk import FolderDisk
-from tests.bindings.compiling import build
+from tests.bindings.compiling import PROGRAMS, build
 from tests.runs.stories import GRID, globe, pair
 
 
@@ -43,3 +43,9 @@ def test_a_file_system_may_want_larger_direct_writes(tmp_path, monkeypatch):
     disk.write("b0", 1, 0, [data[:4096]])
     disk.write("b0", 1, 4096, [data[4096:]])
     assert disk.read("b0", 1, 0, 8192).tobytes() == data
+
+
+def test_a_model_may_be_a_plug_in_whose_symbols_are_local(tmp_path):
+    model, driver = build("plugin.c", tmp_path, "-shared", "-fPIC"), tmp_path / "driver"
+    subprocess.check_call(["cc", "-DDRIVER", "-o", driver, PROGRAMS / "plugin.c", "-ldl"])
+    assert subprocess.call([driver, model]) == 0
