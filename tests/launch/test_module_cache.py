@@ -114,3 +114,10 @@ def test_a_job_begins_with_nowhere_to_keep_the_cache(tmp_path):
     (tmp_path / "cache").touch()
     installation.python("-c", REFRESH)
     assert installation.opens_numpy()
+
+
+def test_a_patch_counts_though_no_new_cache_can_be_written(cached):
+    with cached.source.open("a") as file:
+        file.write("MARK = 1\n")
+    cached.python("-c", f"import os; os.access = lambda *_: False; {REFRESH}")
+    assert cached.rank(MARK) == ["1"]

@@ -10,6 +10,7 @@ from importlib.machinery import ExtensionFileLoader, SourceFileLoader
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 
+from gridlink.errors import ConfigError
 from gridlink.util import module_cache
 
 _OF_A_RANK = (
@@ -35,6 +36,22 @@ def refresh() -> None:
         if os.access(folder, os.W_OK):
             command = [sys.executable, "-I", "-c", program, *search]
             subprocess.run(command, input=b"", capture_output=True, timeout=_PATIENCE)
+    _remove_if_misleading()
+
+
+def _remove_if_misleading() -> None:
+    """A rank sees that a folder has changed, but not that a file was patched in place."""
+    versions = module_cache.read()[1]
+    changed = {path for path, was in versions.items() if module_cache.version(path) != was}
+    patched = {p for p in changed if os.path.isfile(p) and os.path.dirname(p) not in changed}
+    try:
+        if patched:
+            Path(module_cache.location()).unlink(missing_ok=True)
+    except OSError as error:
+        raise ConfigError(
+            f"Ranks would run an old {min(patched)} from the cache {module_cache.location()}, "
+            f"which cannot be removed: {error.strerror}. Set XDG_CACHE_HOME to another folder."
+        ) from None
 
 
 def write() -> None:
