@@ -19,6 +19,8 @@ from gridlink.client.joining.stored_grids import (
     stored_grids,
 )
 from gridlink.client.latest import latest
+from gridlink.client.link import Link
+from gridlink.client.presence import fence_for
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -30,8 +32,10 @@ from gridlink.launch.supervision import staying
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.upgrade.archive_drafts import StoredDrafts
 from gridlink.upgrade.grids import Reading, deferring_refusals, readings
+from gridlink.util.fence import Fence
 from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.identity import Home, original_of
 from gridlink.wire.records import STOPPED
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import Status
@@ -70,6 +74,15 @@ class RunHandle:
         if self.stopped:
             raise STOPPED.error()
 
+    def fence(self, link: Link, folder: Path, passes: str) -> Fence:
+        """A way into the folder that is closed to this link once another has its rank."""
+        return fence_for(link, folder, passes)
+
+    def history(self, timeout: float = 10) -> tuple[tuple[str, ...], tuple[int, ...]]:
+        """The `run_id` of each run that it is a copy of, and last its own; and its rewinds."""
+        record = admin.browse(self._folder, timeout, ("run",)).run
+        return (*record.identity.copy_of, record.identity.run), record.rewinds
+
     def spec(self) -> RunSpec:
         """The resolved run file."""
         return self._folder.manifest().run
@@ -95,6 +108,10 @@ class RunHandle:
         """Tells the run's folder from a copy, and from another machine's. A backup has the same."""
         home = self._folder.manifest().home
         return home.nonce if home else ""
+
+    def find_other(self, folder_id: str, near: str) -> Path | None:
+        """Another folder with that `folder_id`, if it is at that path, or beside it or this one."""
+        return original_of(self.path, Home(os.fsencode(near), 0, 0, folder_id), search=True)
 
     @property
     def crossing(self) -> str:

@@ -12,6 +12,7 @@ from gridlink.config.spec import (
     ComponentSpec,
     FieldSpec,
     InputSpec,
+    Levels,
     RunSpec,
 )
 from gridlink.config.times.periods import (
@@ -24,6 +25,7 @@ from gridlink.config.times.periods import (
     longest,
     next_due,
 )
+from gridlink.config.units import conversion
 from gridlink.config.versions import version_at
 from gridlink.plan.pieces import field_shape
 
@@ -38,6 +40,7 @@ __all__ = [
     "Duration",
     "FieldSpec",
     "InputSpec",
+    "Levels",
     "MergedCoupling",
     "Months",
     "Period",
@@ -45,6 +48,7 @@ __all__ = [
     "attributes",
     "axis_of",
     "component_of",
+    "conversion",
     "count_due",
     "cut_period",
     "dimension_names",

@@ -233,7 +233,10 @@ def test_a_copy_writes_again_the_days_that_its_own_archive_is_ahead_by(start_run
 def test_an_original_is_refused_in_its_own_folder_once_a_copy_has_written_there(start_run):
     run = start_run(TWO_RANKS)
     even_job(run, range(2), out := run.dir / "archive")
-    even_job(copy_of(start_run, run, TWO_RANKS).up(), range(2, 4), out)
+    copy = copy_of(start_run, run, TWO_RANKS).up()
+    hidden = run.folder.manifest_file.rename(run.path / "out of sight")
+    even_job(copy, range(2, 4), out)
+    hidden.rename(run.folder.manifest_file)
     assert job(run, range(2, 5), out) == [1, 1]
 
 

@@ -4,7 +4,6 @@ import sys
 
 import netCDF4
 import numpy as np
-import pytest
 
 from tests.harness import Run, results
 from tests.runs import experiment
@@ -47,8 +46,8 @@ def february(run, fields):
         return file["x"].units, means, np.mean(daily, axis=0)
 
 
-@pytest.mark.parametrize("fields", [CELSIUS, 'fields = { x = { from = "y" }, y = {} }'])
-def test_a_field_that_changes_in_mid_month_has_no_mean(tmp_path, fields):
+def test_a_field_that_changes_in_mid_month_has_no_mean(tmp_path):
+    fields = 'fields = { x = { from = "y" }, y = {} }'
     job(run := Run(tmp_path, text(10, BOTH)))
     _, (x, y), wanted = february(run, fields)
     assert np.isnan(x).all()

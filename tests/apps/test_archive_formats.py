@@ -3,6 +3,7 @@
 import itertools
 import os
 import signal
+from unittest.mock import Mock
 
 import netCDF4
 import numpy as np
@@ -13,7 +14,7 @@ from gridlink import ConfigError, Grid, RunHandle
 from gridlink.apps.archive.archiver import archive
 from gridlink.apps.archive.compression import Compressor
 from gridlink.apps.archive.region import within
-from gridlink.apps.archive.zarr_store import ZarrStore
+from gridlink.apps.archive.zarr_series import ZarrSeries
 from gridlink.apps.choices import box_of, regular_grid
 from gridlink.apps.consumer import Consumer
 from tests.apps import ocean
@@ -67,6 +68,7 @@ def test_each_format_has_the_same_dataset_and_a_store_outlives_kills(start_run):
 def test_a_file_that_is_removed_as_it_is_compressed_is_begun_again(tmp_path, monkeypatch, moment):
     data = xarray.Dataset({"a": (("time", "cell"), [[1.0]])}, {"time": [0.0], "cell": [5.0]})
     data.to_netcdf(draft := tmp_path / "draft", unlimited_dims="time")
+    layout = Mock(most_variables=3)
     compressor, calls, real = Compressor(), itertools.count(), netCDF4.Dataset
 
     def after_a_join(*arguments, **options):
@@ -76,8 +78,8 @@ def test_a_file_that_is_removed_as_it_is_compressed_is_begun_again(tmp_path, mon
 
     with monkeypatch.context() as patch, pytest.raises(FileNotFoundError):
         patch.setattr(netCDF4, "Dataset", after_a_join)
-        compressor.compressed(draft, None)
-    xarray.testing.assert_identical(xarray.load_dataset(compressor.compressed(draft, None)), data)
+        compressor.compressed(draft, layout)
+    xarray.testing.assert_identical(xarray.load_dataset(compressor.compressed(draft, layout)), data)
 
 
 def test_a_store_follows_a_rewind_and_keeps_its_format(start_run):
@@ -95,7 +97,7 @@ def test_a_store_follows_a_rewind_and_keeps_its_format(start_run):
 
 def test_a_store_takes_fields_that_come_and_go_but_not_other_units(tmp_path, monkeypatch):
     monkeypatch.setattr("gridlink.apps.archive.zarr_store._TIMES_A_CHUNK", 2)
-    store = ZarrStore("sea", tmp_path, tmp_path / "rewound", "sea_{}".format)
+    store = ZarrSeries("sea", tmp_path, tmp_path / "rewound", "sea_{}".format)
 
     def publish(t, units="K", **fields):
         arrays = {n: (("time", "cell"), [[x]], {"units": units}) for n, x in fields.items()}
@@ -108,8 +110,8 @@ def test_a_store_takes_fields_that_come_and_go_but_not_other_units(tmp_path, mon
     publish(0, a=0.0), publish(1, a=1.0, b=1.0), publish(2, a=2.0, b=2.0), publish(2, a=2.0, b=2.0)
     assert not (tmp_path / "rewound").exists()
     publish(2, b=5.0)
-    with pytest.raises(ConfigError, match='units or the method of "b"'):
-        publish(3, "degC", b=3.0)
+    publish(3, "degC", b=3.0)
+    assert opened(tmp_path / "sea.2.zarr").b.units == "degC"
     found = opened(tmp_path / "sea.zarr").fillna(-1)
     assert [found[n].values.ravel().tolist() for n in ("time", "a", "b")] == [
         [0, 1, 2],

@@ -101,14 +101,6 @@ def test_a_restored_backup_takes_back_the_later_files(start_run, tmp_path, value
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
     rank = daily_job(run, range(2, 4), *options, value=value)
-    if rewound:  # The folder has heeded a rewind that this run knows nothing of.
-        for life in (rank, daily_job(run, [], *options)):
-            assert life.wait() == 1
-            assert "a backup that has been restored" in life.output
-        assert means(tmp_path / "out") == [0, 1, 2, 3, 4]
-        daily_job(run, [], "--out", tmp_path / "new").result()
-        assert means(tmp_path / "new") == [102, 103]
-        return
     rank.result()
     assert means(tmp_path / "out") == [0, 1, value + 2, value + 3]
     assert {*means(tmp_path / "out/rewound")} == ({2, 3, 4} if value else {3, 4})

@@ -44,7 +44,10 @@ def test_of_two_branches_with_one_archive_the_second_is_refused(start_run, tmp_p
     results(job(run, 0, 2, "--out", out))
     runs = run, copy_of(start_run, run, text)
     ahead, second = runs if first == "original" else runs[::-1]
+    (hidden := tmp_path / "far/away/out/of").mkdir(parents=True)
+    second.dir.rename(hidden / "sight")
     results(job(ahead, 2, 3, "--out", out))
+    (hidden / "sight").rename(second.dir)
     for days in ((2, 5), (5, 5)):  # A restart changes nothing.
         for rank in job(second, *days, "--out", out):
             assert rank.wait() == 1

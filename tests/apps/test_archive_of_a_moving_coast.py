@@ -157,20 +157,20 @@ def test_a_month_has_the_cells_of_a_rank_that_dries_in_it(start_run):
     np.testing.assert_allclose(month.v_fraction[0, :, 0], [0, 3 / 56, 1, 1], rtol=1e-6)
 
 
-def test_a_store_keeps_the_areas_of_its_records_when_they_are_edited(start_run, tmp_path):
-    def area_in(folder):
-        return xarray.open_zarr(folder / "sea.zarr", chunks=None).cell_area / EARTH_RADIUS**2
+def test_a_store_keeps_the_areas_of_its_records_when_they_are_edited(start_run):
+    def area_in(store):
+        return (
+            xarray.open_zarr(run.dir / "archive" / store, chunks=None).cell_area / EARTH_RADIUS**2
+        )
 
     run, zarr, own = start_run(DAILY, up=False), ("--format", "zarr"), curvilinear(None).area * 1.01
     one_day(run, None, *zarr, model_area=own)
     run = edit(run, DAILY.replace("reduce", 'areas = "model", reduce'))
     local.up(run.spec, run.folder)
-    refused = [start_archiver(run, *zarr, rank=rank) for rank in range(2)]
+    ranks = [start_archiver(run, *zarr, rank=rank) for rank in range(2)]
     with run.join("ocean", grid=curvilinear(None, model_area=own)) as ocean:
         ocean.put("out", DAY, {"v": INDEX})
         ocean.checkpoint(2 * DAY)
-    statuses = [rank.wait() for rank in refused]
-    np.testing.assert_allclose(area_in(run.dir / "archive"), own / 1.01)
-    assert all(statuses) and "changed the areas" in "".join(rank.output for rank in refused)
-    results([start_archiver(run, *zarr, "--out", tmp_path / "new", rank=n) for n in range(2)])
-    np.testing.assert_allclose(area_in(tmp_path / "new"), own)
+    results(ranks)
+    np.testing.assert_allclose(area_in("sea.zarr"), own / 1.01)
+    np.testing.assert_allclose(area_in("sea.2.zarr"), own)

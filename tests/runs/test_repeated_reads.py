@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import shutil
 import signal
 
 import psutil
@@ -143,13 +144,15 @@ def test_a_copy_goes_on_with_the_archive_whose_last_read_is_in_doubt(start_run, 
             read.link._lock.acquire()  # Or the progress thread might send the receipt.
             read.link.get = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
 
-    def archiver():
-        archive(Consumer(gridlink.RunHandle(run.dir), "archiver", 0), out, on_frame=on_frame)
+    def archiver(folder):
+        archive(Consumer(gridlink.RunHandle(folder), "archiver", 0), out, on_frame=on_frame)
 
-    rank = run.spawn(archiver, broker="elsewhere")
+    rank = run.spawn(archiver, run.dir, broker="elsewhere")
     with run.join("ocean", grid=days.NORTHERN) as ocean:
         days.put_daily(ocean, range(3))
     rank.wait(), run.down()
     assert days.means(out) == [0, 1, 2]
-    days.daily_job(days.copy_of(start_run, run, text), range(3, 6), "--out", out).result()
+    copy = days.copy_of(start_run, run, text)
+    shutil.rmtree(run.dir)
+    days.daily_job(copy, range(3, 6), "--out", out).result()
     assert days.means(out) == [0, 1, 2, 3, 4, 5]

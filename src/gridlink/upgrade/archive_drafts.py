@@ -31,6 +31,7 @@ Extents = Iterable[tuple[int, bytes]]
 
 class Layout(Protocol):
     record_at: int
+    padding: int
     size: int
 
     def form(self, record_at: int) -> str: ...
@@ -164,12 +165,13 @@ def _is_owed(draft: Path) -> bool:
 
 def _record_at(draft: Path, layout: Layout) -> int:
     """Where its values begin. An edit of the labels may since have changed the header's length."""
-    forms, own = {note.stem for note in draft.glob("*.form")}, layout.form(layout.record_at)
+    unpadded = layout.record_at - layout.padding
+    forms, own = {note.stem for note in draft.glob("*.form")}, layout.form(unpadded)
     if not (forms and _marks(draft)):
         for form in forms - {own}:
             (draft / f"{form}.form").unlink(missing_ok=True)
         (draft / f"{own}.form").touch()
-        return layout.record_at
+        return unpadded
     for distance in range(0, _MOST_HEADER, 4):
         for at in (layout.record_at + distance, layout.record_at - distance):
             if layout.form(at) in forms:

@@ -2,7 +2,7 @@
 
 import fcntl
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 from gridlink.errors import ConfigError
@@ -18,15 +18,6 @@ def exclusively(lock: Path) -> Iterator[None]:
                 f"Cannot lock {lock} ({error.strerror}), which taking back rewound files needs. "
                 "Move that folder to a file system with locks, or write to a new one."
             ) from None
-        yield
-
-
-@contextmanager
-def alongside(lock: Path) -> Iterator[None]:
-    """With others that do the same, but not with one that has it `exclusively`."""
-    with ExitStack() as held:
-        with suppress(OSError):  # Then nobody can have it so.
-            fcntl.flock(held.enter_context(open(lock, "a+b")), fcntl.LOCK_SH)
         yield
 
 

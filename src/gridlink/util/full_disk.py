@@ -10,7 +10,7 @@ from pathlib import Path
 from gridlink.util import signals
 
 log = logging.getLogger(__name__)
-_FULL = errno.ENOSPC, errno.EDQUOT
+FULL = errno.ENOSPC, errno.EDQUOT
 _REMINDER_SECONDS = 60
 
 
@@ -32,7 +32,7 @@ def when_there_is_room(
                 write()
                 break
             except OSError as error:
-                if error.errno not in _FULL or time.monotonic() > deadline:
+                if error.errno not in FULL or time.monotonic() > deadline:
                     raise
                 explain(f"{error.strerror} in {folder}")
                 if told is None or time.monotonic() - told > _REMINDER_SECONDS:

@@ -23,6 +23,21 @@ def begin_life(folder: Path, place: str) -> str:
     return ""
 
 
+def note_progress(folder: Path, life: str, time: int) -> None:
+    write_whole(_note(folder, life), str(time).encode(), 0o644)
+
+
+def progress(folder: Path, life: str) -> int | None:
+    """The last time that was noted, or -1. None if the folder does not know that life."""
+    with suppress(FileNotFoundError, ValueError):
+        return int(_note(folder, life).read_bytes() or -1)
+    return None
+
+
+def _note(folder: Path, life: str) -> Path:
+    return folder.joinpath("lives", *life.split("-"))
+
+
 def is_abandoned(folder: Path, place: str, life: str) -> bool:
     """Machines that share no run folder know only of their own lives."""
     if not place:

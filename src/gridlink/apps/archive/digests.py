@@ -11,9 +11,15 @@ from gridlink.apps.archive.drafts import Extents
 _SIZE = 8
 
 
+def digested_bands(folder: Path) -> list[range]:
+    ends = (tuple(map(int, file.stem.split("-"))) for file in folder.glob("[0-9]*.digests"))
+    return [range(*each) for each in sorted(ends)]
+
+
 class Digests:
-    def __init__(self, folder: Path, cells: range) -> None:
-        self._file = folder / f"{cells.start}-{cells.stop}.digests"
+    def __init__(self, folder: Path, cells: range, of: str = "digests") -> None:
+        """They are `of` the values, or of what those mean."""
+        self._file = folder / f"{cells.start}-{cells.stop}.{of}"
 
     def note(self, number: int, extents: Extents) -> None:
         with open(os.open(self._file, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:

@@ -12,18 +12,21 @@ from gridlink.apps.archive.compression import Compressor
 from gridlink.apps.archive.digests import Digests
 from gridlink.apps.archive.drafts import Extents
 from gridlink.apps.archive.layout import Layout
-from gridlink.apps.archive.months import Month, drop_copies, months, take_back
+from gridlink.apps.archive.months import Month, drop_copies, has_copies, months, take_back
 from gridlink.apps.archive.place import Place
+from gridlink.apps.archive.recount import Uncountable, earlier_reads
 from gridlink.apps.archive.series import order
 from gridlink.apps.archive.sourceless import Shares, has_no_source, without_sources
 from gridlink.apps.archive.target import Target
-from gridlink.errors import ConfigError, RunStopped, Timeout
-from gridlink.spec import count_due, cut_period, due_times, version_at
+from gridlink.dates import month_around
+from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
+from gridlink.spec import cut_period, due_times, version_at
 from gridlink.util.durable import make_folder
-from gridlink.util.exclusive import alongside
 
 log = logging.getLogger(__name__)
 _STEP, _MONTH = "step", "month"
+_AHEAD = "ahead"
+"""The note of a rank that can only keep totals which reach further, while its reads agree."""
 
 _Parts = list[tuple[range, Extents]]
 """Of one file: bands of cells, with their bytes."""
@@ -34,13 +37,15 @@ class InputWriter:
         """The rank has joined with that `grid`."""
         self._place, self._link, self._grid, self.shares = place, link, grid, shares
         self._coupling, self._drafts = place.coupling, place.drafts
-        self._is_guest = link.component not in place.run.components
+        self._is_guest = place.is_guest
         self._compressor = Compressor()
         self._versions: dict[int | None, tuple[Target, Layout]] = {}
         self._fitters: dict[tuple[Layout, range], Callable[[Frame], Frame]] = {}
         self._months: dict[range, list[Month]] = {}
         self._counted: dict[range, int] = {}
         """By band, the last read that this life has taken into its totals."""
+        self._recounted: dict[range, str] = {}
+        """By band, the last month whose files could not be counted."""
         self._written: tuple[int, list[str]] = -1, []
         """The last read that this rank wrote, and the kinds of its drafts."""
         self._found: list[str] | None = place.steps.names()
@@ -49,12 +54,14 @@ class InputWriter:
     def write(self, t: int, frame: Frame) -> None:
         """This rank's cells, unless the drafts have them. The step's mark tells of any month."""
         if not (self.is_written(t) or (self.is_published(t) and self._written[0] == t)):
-            with alongside(self._place.work / "lock"):
-                step, month = self._parts(t, frame)
+            step, month = self._parts(t, frame)
             if month:
                 self._drafts.write(t, _MONTH, chain.from_iterable(each for _, each in month))
             is_whole = sum(len(band) for band, _ in month) == sum(map(len, self.shares.bands))
-            note = _MONTH if is_whole else _STEP
+            totals, end = chain.from_iterable(self._months.values()), self._place.bounds(t)[1]
+            is_ahead = any(each.has_passed(end + 1) for each in totals)
+            note = _MONTH if is_whole else _AHEAD if is_ahead else _STEP
+            note += f"-{self._version(t)[1].record_at}"
             self._drafts.write(t, _STEP, chain.from_iterable(each for _, each in step), note)
             self._written = t, [_STEP, _MONTH] if month else [_STEP]
 
@@ -71,18 +78,25 @@ class InputWriter:
         place, drafts, writers = self._place, self._drafts, self.shares.writers
         if self._link.rank != writers[0] or (notes := drafts.notes(t, _STEP)).keys() != {*writers}:
             return
-        has_month = set(notes.values()) == {_MONTH}
+        kinds, offsets = map(set, zip(*(note.split("-") for note in notes.values()), strict=True))
+        if len(offsets) > 1:
+            raise ConfigError(
+                f"The ranks of {self._link.component} disagree on the header of "
+                f"{place.file_of(t)}. Start them all again, with one command: no read is lost."
+            )
+        has_month = kinds == {_MONTH}
         if has_month and drafts.notes(t, _MONTH).keys() != notes.keys():
             return
-        with alongside(place.work / "lock"):
-            place.check()
-            if self._found is not None:
-                self._go_on_from(place.file_of(t), self._found)
-                self._found = None
-            if has_month:
-                place.months.publish(self._finished(t, _MONTH), place.month_of(t))
-            place.steps.publish(self._finished(t, _STEP), place.file_of(t))
-            drafts.note_published(t)
+        place.check()
+        if self._found is not None:
+            if not place.stored.exist():
+                self._take_back_months(t, _AHEAD in kinds)
+            self._go_on_from(place.file_of(t), self._found)
+            self._found = None
+        if has_month:
+            place.months.publish(self._finished(t, _MONTH), place.month_of(t))
+        place.steps.publish(self._finished(t, _STEP), place.file_of(t))
+        drafts.note_published(t)
         if place.monthly:
             with suppress(Timeout, RunStopped):
                 drop_copies(place.run, place.work, self._ends_at_cuts)
@@ -91,6 +105,15 @@ class InputWriter:
         draft, (_, layout) = self._drafts.file(kind), self._version(t)
         is_compressed = self._place.format == "netcdf4"
         return self._compressor.compressed(draft, layout) if is_compressed else draft
+
+    def _take_back_months(self, t: int, is_ahead: bool) -> None:
+        """Those that hold later reads than this, unless they could not be made again."""
+        place, (begin, end) = self._place, self._place.bounds(t)
+        is_spared = is_ahead or end == month_around(place.run, begin)[1]
+        later = place.months.names(own := place.month_of(t))
+        if abandoned := [name for name in later if name != own or not is_spared]:
+            place.refuse_a_twins()
+            place.months.take_back(abandoned)
 
     def _go_on_from(self, name: str, found: list[str]) -> None:
         """All ranks are at this file, so any later one is of a history that the run has left."""
@@ -115,8 +138,7 @@ class InputWriter:
         if not self.shares.bands:
             return
         place = self._place
-        with alongside(place.work / "lock"):
-            self._add_to_stored(t, *self._parts(t, frame), again=frame.repeated)
+        self._add_to_stored(t, *self._parts(t, frame), again=frame.repeated)
         file = place.out / place.file_of(t)
         is_excused = self._is_guest or frame.repeated or place.stored.exist()
         if not (is_excused or file.name in place.steps.names()):
@@ -173,17 +195,43 @@ class InputWriter:
         return [(band, extents)], list(self._count(t, band, frame, layout))
 
     def _uncount(self, t: int, band: range, extents: Extents, is_same: bool) -> None:
-        """If the totals have other values of this read. With no digest of it, `is_same` decides."""
+        """Bring the totals to where this read begins. With no digest of it, `is_same` decides."""
         place, (begin, end) = self._place, self._place.bounds(t)
-        digests = Digests(place.work, band)
-        number = count_due(self._coupling.input.every, place.run.begin, t)
+        digests, number = Digests(place.work, band), place.number(t)
         if any(month.has_passed(end) for month in self._totals(band)):
-            if digests.has(number, extents, unknown=is_same):
+            is_same = digests.has(number, extents, unknown=is_same)
+            is_ahead = any(month.has_passed(end + 1) for month in self._totals(band))
+            if is_same and (not is_ahead or place.stored.exist()):
                 return
-            place.months.take_back(place.months.names(place.month_of(t)))
-            take_back(place.work, begin, band)
+            is_first = begin == month_around(place.run, begin)[0]
+            is_kept = is_first or has_copies(place.work, begin, band)
+            recounted = None if is_kept else self._recount(t, band)
+            if is_same and not (is_kept or recounted):
+                return
+            if not is_same:
+                place.months.take_back(place.months.names(place.month_of(t)))
             del self._months[band]
+            take_back(place.work, begin, band)
+        else:
+            is_short = any(month.lacks_days_before(begin) for month in self._totals(band))
+            recounted = self._recount(t, band) if is_short else None
+        if recounted:
+            self._months.pop(band, None)
+            recounted.save()
+        Digests(place.work, band, "quantities").note(number, place.quantities(t))
         digests.note(number, extents)
+
+    def _recount(self, t: int, band: range) -> Month | None:
+        """The totals up to this read, if the month's files still have what was read."""
+        place = self._place
+        if self._recounted.get(band) != place.month_of(t):
+            month = Month(place.run, self._coupling, place.work, band, band.start, place.meaning)
+            reads = earlier_reads(place, self._version(t)[1], t, band)
+            with suppress(Uncountable):
+                month.recount(t, place.bounds(t)[0], reads)
+                return month
+            self._recounted[band] = place.month_of(t)
+        return None
 
     def _count(
         self, t: int, band: range, frame: Frame, layout: Layout
@@ -200,8 +248,9 @@ class InputWriter:
 
     def keep_totals(self) -> None:
         """For the next job, if the archive has been moved away since the last read."""
-        with suppress(ConfigError, RunStopped):
+        with suppress(GridlinkError, FileNotFoundError):
             if self._months:
+                self._place.pass_fence()
                 self._place.check()
                 make_folder(self._place.work)
                 self._place.meaning.keep()
@@ -214,6 +263,9 @@ class InputWriter:
         if (period := cut_period(place.run)) and (cuts := place.handle.cuts(place.run.lost)):
             cuts += due_times(period, cuts[0] - period, cuts[-1])
             reads = *map(coupling.first_after, cuts), *map(coupling.first_forgotten, cuts)
+            if any(part.input.first_read for part in coupling.each_part()):  # With any lag before.
+                reads += tuple(coupling.round_up(cut + lag) for cut in cuts for lag in (0, 1))
+                reads += tuple(map(coupling.first_abandoned, cuts))
             return [place.bounds(t)[0] for t in reads]
         return []
 
@@ -229,5 +281,8 @@ class InputWriter:
             return place.target, place.layout
         if version.until not in self._versions:
             target = replace(place.target, coupling=self._coupling.at(t))
-            self._versions[version.until] = target, Layout(place.run, target, place.plain)
+            self._versions[version.until] = (
+                target,
+                Layout(place.run, target, place.plain, place.levels),
+            )
         return self._versions[version.until]

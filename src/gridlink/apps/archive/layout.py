@@ -8,7 +8,7 @@ memory. Every rank can then tell where its cells go without opening a file that 
 
 import math
 import struct
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
 import netCDF4
@@ -17,10 +17,19 @@ import xxhash
 
 from gridlink import Frame, Grid
 from gridlink.apps.archive.coordinates import FILL, define_grid, define_levels, define_time
+from gridlink.apps.archive.series import Record
 from gridlink.apps.archive.target import Target
 from gridlink.errors import ConfigError
 from gridlink.geometry import EARTH_RADIUS
-from gridlink.spec import Coupling, MergedCoupling, RunSpec, axis_of, dimension_names, duration_text
+from gridlink.spec import (
+    Axis,
+    Coupling,
+    MergedCoupling,
+    RunSpec,
+    axis_of,
+    dimension_names,
+    duration_text,
+)
 
 MOST_BYTES = (1 << 32) - 4
 """Of one field in one file."""
@@ -29,10 +38,18 @@ _END_OF_TIME = struct.pack(">I4sII4sII", 4, b"axis", 2, 1, b"T", 6, 8)
 attribute (axis, of type char, length 1, "T"), its type (double) and its size."""
 _METHODS = {"instant": "point", "mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
 _FRACTION = np.dtype(">f4")
+_NAME = b"?" * 256
+"""Holds the place of the run's name. Machines may differ in that, but not in the header's size."""
 
 
 class Layout:
-    def __init__(self, run: RunSpec, target: Target, plain: Grid | None = None) -> None:
+    def __init__(
+        self,
+        run: RunSpec,
+        target: Target,
+        plain: Grid | None = None,
+        levels: Mapping[Axis, str] | None = None,
+    ) -> None:
         """Files on a `plain` grid go on with a series that was begun without fractions."""
         coupling = target.coupling
         self.size = target.grid.size
@@ -46,7 +63,14 @@ class Layout:
             name: read.sent(coupling.output).levels or 1
             for name, read in coupling.input.fields.items()
         }
-        opening = _opening(run, target, plain)
+        self.most_variables = 2 * len(self._dtypes) + 10
+        levels = levels or dimension_names(coupling.output.fields.values())
+        title = run.name.encode()[: len(_NAME)].decode(errors="ignore").encode()
+        opening = _opening(run, target, plain, levels)
+        at = opening.index(_NAME) + 3
+        self.padding = 4 * ((at + len(_NAME)) // 4 - (at + len(run.name.encode())) // 4)
+        """By how much the header is longer than with only the name."""
+        opening = opening.replace(_NAME, title.ljust(len(_NAME), b"\0"), 1)
         self.record_at = _record_at(opening)
         self._opening = opening[:4] + struct.pack(">I", 1) + opening[8 : self.record_at]
 
@@ -69,6 +93,21 @@ class Layout:
                         content = np.full(len(cells), value, kind).tobytes()
                         yield at + cells.start * kind.itemsize, content
                     at += self.size * kind.itemsize
+
+    def fits(self, record: Record) -> bool:
+        """Whether it has every field and fraction."""
+        sizes = {name: self.size * levels for name, levels in self._levels.items()}
+        sizes |= {f"{name}_fraction": size for name, size in sizes.items()}
+        return all(name in record and record[name].size == size for name, size in sizes.items())
+
+    def frame(self, t: int, record: Record, cells: range) -> Frame:
+        """What was written into these cells."""
+
+        def part(name: str) -> Any:
+            return record[name].reshape(-1, self.size)[:, cells.start : cells.stop]
+
+        fields = {name: np.ma.masked_equal(part(name), FILL) for name in self._dtypes}
+        return Frame(t, (t, t), fields, lambda name: part(f"{name}_fraction"))
 
     def extents(
         self, begin: int, end: int, frame: Frame, cells: range
@@ -94,7 +133,7 @@ def _record_at(opening: bytes) -> int:
     return int(struct.unpack_from(">Q", opening, begin)[0])
 
 
-def _opening(run: RunSpec, target: Target, plain: Grid | None) -> bytes:
+def _opening(run: RunSpec, target: Target, plain: Grid | None, levels: Mapping[Axis, str]) -> bytes:
     """The whole of a file that has no record yet.
 
     Its length does not depend on `extensive`, which a run with stored drafts may gain.
@@ -111,16 +150,15 @@ def _opening(run: RunSpec, target: Target, plain: Grid | None) -> bytes:
         file.setncatts(
             {
                 "Conventions": "CF-1.8",
-                "title": f"{source} of run {run.name}",
+                "title": f"{source} of run {_NAME.decode()}",
                 "source": f"{source}, put every {duration_text(coupling.output.every)}",
                 "history": "Written by gridlink archive" + " " * shortened,
             }
         )
         define_time(file, run, bounded=coupling.reduced)
         dimensions, ties = define_grid(file, plain or target.grid, mark_unknown=not plain)
-        levels = dimension_names(coupling.output.fields.values())
-        for axis, name in levels.items():
-            define_levels(file, name, axis)
+        for axis in dimension_names(coupling.output.fields.values()):
+            define_levels(file, levels[axis], axis)
         names = {}
         if not plain:
             ties, names = _define_measures(file, target, dimensions, ties), target.names()

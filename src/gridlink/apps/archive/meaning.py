@@ -15,7 +15,7 @@ import msgspec
 
 from gridlink import Grid
 from gridlink.apps.archive.target import Target
-from gridlink.spec import Coupling, version_at
+from gridlink.spec import Coupling, conversion, version_at
 from gridlink.util.durable import write_whole
 
 
@@ -28,6 +28,22 @@ def quantities(coupling: Coupling) -> dict[str, str]:
             words = field.source, made.units if made else "", field.weight_by, part.input.normalize
             found.setdefault(name, []).extend(words)
     return {name: "\n".join(words) for name, words in found.items()}
+
+
+def rescaling(coupling: Coupling, name: str, old: str, new: str) -> tuple[float, float] | None:
+    """The factor and offset from one of a field's `quantities` to the present, if there are any."""
+    if old == new:
+        return 1, 0
+    parts = [part for part in coupling.each_part() if name in part.input.fields]
+    was, now = old.split("\n"), new.split("\n")
+    if len(was) != len(now) or any(part.input.fields[name].derived for part in parts):
+        return None
+    put = parts[0].input.fields[name].sent(parts[0].output).units
+    units = was[1] or put, now[1] or put
+    del was[1::4], now[1::4]
+    with suppress(ValueError):
+        return conversion(*units) if was == now else None
+    return None
 
 
 class _Kind(NamedTuple):

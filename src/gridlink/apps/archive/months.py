@@ -9,7 +9,7 @@ since those bands may have come unequally far.
 import io
 import logging
 import re
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
@@ -18,7 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridlink import Frame
-from gridlink.apps.archive.meaning import Meaning, quantities
+from gridlink.apps.archive.meaning import Meaning, quantities, rescaling
 from gridlink.dates import date_of, month_around
 from gridlink.geometry import Floats
 from gridlink.spec import PENDING, Coupling, RunSpec, count_due, cut_period
@@ -67,6 +67,15 @@ def take_back(folder: Path, end: int, cells: range | None = None) -> None:
     sync_folder(folder)
 
 
+def has_copies(folder: Path, end: int, cells: range) -> bool:
+    """Whether `take_back` would leave these cells with totals that reach to this time."""
+    covered = cells.start
+    for band in sorted(_stored_bands(folder), key=lambda band: band.start):
+        if covered in band and (folder / f"{band.start}-{band.stop}.{end}.cut").exists():
+            covered = band.stop
+    return covered >= cells.stop
+
+
 def _ends_by(totals: bytes, end: int) -> bool:
     with suppress(Exception), np.load(io.BytesIO(totals)) as saved:  # Damaged ones go too.
         return bool(saved["reach"][1] <= end)
@@ -113,6 +122,8 @@ class Month:
         """For each field: the weighted sum, the sum of weights and that of fractions, stacked."""
         self._quantities: dict[str, str] = {}
         """What each total is a total of."""
+        self._unweighted: set[str] = set()
+        """The fields whose days count alike. An extensive one lacks its invalid part already."""
         self._is_saved = False
         """Whether this band's file is known to have these totals."""
         self._read = coupling
@@ -137,14 +148,38 @@ class Month:
         """Whether a read that ends then would not be counted again."""
         return self._reach is not None and end <= self._reach[1]
 
+    def lacks_days_before(self, begin: int) -> bool:
+        """Or has them only by another formula than the read that begins then would use."""
+        first, _ = month_around(self._run, begin)
+        if begin == first or self.has_passed(begin + 1):
+            return False
+        is_outdated = self._unweighted != self._extensive() & self._totals.keys()
+        return self._reach != (first, begin) or (is_outdated and self._by_cover)
+
+    def recount(self, t: int, begin: int, frames: Iterable[Frame]) -> None:
+        """From all the month's reads before that at `t`, which begins then. It saves nothing."""
+        self._read = self._coupling.at(t)
+        self._unweighted, self._quantities = self._extensive(), quantities(self._read)
+        for frame in frames:
+            for name, spec in self._read.fields.items():
+                share = self._share(frame, name, self._unweighted)
+                share = share if spec.levels else share[:, 0]
+                self._totals[name] = share + self._totals.get(name, 0)
+        self._reach = month_around(self._run, begin)[0], begin
+
+    def save(self) -> None:
+        assert self._reach
+        self._save(self._reach, self._totals, self._meant, self._quantities, self._unweighted)
+
     def means(self) -> Frame:
-        """By the same formula as a mean read of the whole month."""
+        """By the formula of a mean read of the whole month, but for extensive fields."""
         assert self._reach
         reads = count_due(self._coupling.input.every, *self._reach)
         specs, known, means = self._read.fields.items(), self._unedited(self._totals), {}
         totals = {n: known.get(n, _unknown(s.levels, len(self.cells))) for n, s in specs}
         for name, (total, weight, *_) in totals.items():
-            divisor = np.where(weight > 0, weight, 1) if self._by_cover else reads
+            is_weighted = self._by_cover and name not in self._unweighted
+            divisor = np.where(weight > 0, weight, 1) if is_weighted else reads
             means[name] = np.ma.masked_array(total / divisor, ~(weight > 0))
         return Frame(
             self._reach[1], self._reach, means, lambda name: np.nan_to_num(totals[name][2]) / reads
@@ -172,6 +207,7 @@ class Month:
                     }
                     self._reach, self._meant = reach, str(saved.get("meaning", ""))
                     self._quantities = quantities(replace(self._coupling, input=read))
+                    self._unweighted = set(map(str, saved.get("unweighted", ())))
                     if "quantities" in saved:
                         self._quantities = dict(saved["quantities"].tolist())
         except Exception as error:  # zipfile and numpy raise a dozen kinds
@@ -180,13 +216,13 @@ class Month:
     def keep(self) -> None:
         """Write the totals again, if they have been moved away with the archive."""
         if self._reach and not self._file(self.cells).exists():
-            self._save(self._reach, self._totals, self._meant, self._quantities)
+            self.save()
 
     def _keep_copy(self, reach: tuple[int, int]) -> None:
         """Before the totals are replaced. An edit may yet make a cut of any time past the last."""
         file = self._file(self.cells)
         if not (self._is_saved and file.exists()):
-            self._save(reach, self._totals, self._meant, self._quantities)
+            self.save()
         (copy := file.with_suffix(f".{reach[1]}.cut")).unlink(missing_ok=True)
         copy.hardlink_to(file)
 
@@ -203,9 +239,22 @@ class Month:
         return self._totals | {name: self._totals[name] * np.nan for name in changed}
 
     def _unedited(self, totals: Mapping[str, Floats]) -> dict[str, Floats]:
-        """Those that are of the same quantity as the latest frame's fields."""
-        same = quantities(self._read).items() & self._quantities.items()
-        return {name: totals[name] for name, _ in same if name in totals}
+        """Those of the same quantity as the latest frame's fields, in those fields' units."""
+        found = {}
+        for name, now in quantities(self._read).items():
+            if name not in totals or not (
+                line := rescaling(self._read, name, self._quantities.get(name, ""), now)
+            ):
+                continue
+            (factor, offset), (total, weight, fraction) = line, totals[name]
+            if line == (1, 0):
+                found[name] = totals[name]
+            elif not offset or (self._by_cover and name not in self._unweighted):
+                found[name] = np.stack([factor * total + offset * weight, weight, fraction])
+        return found
+
+    def _extensive(self) -> set[str]:
+        return {name for name, spec in self._read.fields.items() if spec.extensive}
 
     def _file(self, band: range) -> Path:
         return self._folder / f"{band.start}-{band.stop}.totals"
@@ -214,29 +263,35 @@ class Month:
     def _by_cover(self) -> bool:
         return self._coupling.input.normalize == "covered"
 
-    def _share(self, frame: Frame, name: str) -> Floats:
+    def _share(self, frame: Frame, name: str, unweighted: Collection[str]) -> Floats:
         field, fraction = frame[name][..., self._places], frame.fraction(name)[..., self._places]
         values = field.filled(0).astype(np.float64)
         # A cell that is filled from its nearest neighbour has a value, but no fraction.
         weight = np.where(fraction > 0, fraction, ~np.ma.getmaskarray(field))
-        return np.stack([values * weight if self._by_cover else values, weight, fraction])
+        is_weighted = self._by_cover and name not in unweighted
+        return np.stack([values * weight if is_weighted else values, weight, fraction])
 
     def _count(
         self, first: int, begin: int, end: int, frame: Frame, before: Mapping[str, Floats]
     ) -> None:
         totals, unedited = {}, self._unedited(before)
+        unweighted = self._unweighted if before else self._extensive()  # One formula a month.
         for name, spec in sorted(self._read.fields.items()):
             if before and name not in unedited:
+                log.warning(
+                    '%s: "%s" is new or was edited, so this month has no mean of it',
+                    *(self._coupling.key, name),
+                )
                 totals[name] = _unknown(spec.levels, len(self.cells))
                 continue
-            totals[name] = self._share(frame, name) + before.get(name, 0)
+            totals[name] = self._share(frame, name, unweighted) + unedited.get(name, 0)
         meant = self._meaning.name if self._meaning else ""
         counted = quantities(self._read)
         if self._reach:
             self._keep_copy(self._reach)
-        self._save((first, end), totals, meant, counted)
+        self._save((first, end), totals, meant, counted, unweighted)
         self._reach, self._totals, self._is_saved = (first, end), totals, True
-        self._meant, self._quantities = meant, counted
+        self._meant, self._quantities, self._unweighted = meant, counted, unweighted
 
     def _save(
         self,
@@ -244,11 +299,13 @@ class Month:
         totals: Mapping[str, Floats],
         meant: str,
         counted: Mapping[str, str],
+        unweighted: Collection[str],
     ) -> None:
         file, content, self._is_saved = self._file(self.cells), io.BytesIO(), False
         np.savez(
             content,
             *totals.values(),
+            unweighted=np.array(sorted(unweighted), str),
             reach=np.array(reach),
             meaning=np.array(meant),
             names=np.array(list(totals)),

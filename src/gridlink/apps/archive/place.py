@@ -2,6 +2,7 @@
 
 import hashlib
 import logging
+from contextlib import nullcontext
 from functools import partial
 from os.path import basename
 from pathlib import Path
@@ -11,20 +12,23 @@ import msgspec
 from msgspec.structs import replace
 
 from gridlink import Grid, Link, RunHandle
-from gridlink.apps.archive.drafts import Drafts
+from gridlink.apps.archive.drafts import Drafts, Extents
 from gridlink.apps.archive.layout import Layout
-from gridlink.apps.archive.meaning import Meaning
+from gridlink.apps.archive.level_names import keep_level_names, level_names
+from gridlink.apps.archive.meaning import Meaning, quantities
 from gridlink.apps.archive.months import take_back
 from gridlink.apps.archive.series import Series
+from gridlink.apps.archive.signatures import Signatures
 from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.writers import Writers
-from gridlink.apps.archive.zarr_store import ZarrStore
+from gridlink.apps.archive.zarr_series import ZarrSeries
 from gridlink.dates import DAY, date_of, month_around
 from gridlink.errors import ConfigError, RunStopped
-from gridlink.spec import InputSpec, divides
+from gridlink.spec import InputSpec, count_due, divides
+from gridlink.status import REWOUND
 from gridlink.util.durable import make_folder
 from gridlink.util.exclusive import exclusively
-from gridlink.util.lives import begin_life, may_have_gone_on
+from gridlink.util.fence import Fence
 
 log = logging.getLogger(__name__)
 HIDDEN = ".gridlink"
@@ -49,73 +53,117 @@ class Place:
             self._check_months()
         content, self.plain = self._content()
         target.refuse_mixed_components(strictly=not self.plain)
-        self.layout = Layout(self.run, target, self.plain)
-        name = self.coupling.name
-        self.format, is_zarr = format, format == "zarr"
-        self.steps, self.months = self._series(is_zarr)
-        self.work = self._work_folder(content)
-        self.meaning = Meaning(target, self.work, handle.grid)
-        self.stored = handle.stored_drafts(self.work, self.meaning.changed)
-        others = [each.names() for each in self._series(not is_zarr)]
-        if any(others) or (is_zarr and self.stored.exist()):
+        self.levels = level_names(self._work_folder(content), self.coupling)
+        self.layout = Layout(self.run, target, self.plain, self.levels)
+        self.content, self.format = content, format
+        self._first: int | None = None
+        """The first read that this life has added to the archive."""
+        self._open(out)
+        self.stored = handle.stored_drafts(self.work, lambda name: self.meaning.changed(name))
+        others = [each.names() for each in self._series(out, format != "zarr")]
+        if any(others) or (format == "zarr" and self.stored.exist()):
             raise ConfigError(
-                f"{out} has {name} in another format. Keep that, or choose another --out."
-            )
-        entries = out / HIDDEN / f"{name}.writers"
-        self._writers = Writers(entries, content, cells, self.coupling.input.every)
-        self._writers.is_heir = self._in_run_folder and handle.is_copy
-        # No file comes into sight before the work folder exists, so look for files first.
-        strangers = self._writers.strangers()
-        if not (self.steps.names() or self.months.names()):
-            self._writers.forget(strangers)
-        elif strangers or not self.work.exists():
-            raise ConfigError(
-                f"{out} has files of {name} from another run, or with other fields, "
-                "times or another grid. Choose another folder with --out, or move them away."
+                f"{out} has {self.coupling.name} in another format. Keep that, or choose another "
+                "--out."
             )
 
-    def _series(self, is_zarr: bool) -> list[Series | ZarrStore]:
+    def _open(self, root: Path) -> None:
+        """From now on, the archive's files are reached by that path."""
+        name, handle = self.coupling.name, self.handle
+        self.steps, self.months = self._series(root, self.format == "zarr")
+        self.work = root / HIDDEN / f"{name}-{self.content}"
+        self.meaning = Meaning(self.target, self.work, handle.grid)
+        entries = root / HIDDEN / f"{name}.writers"
+        self._writers = Writers(entries, self.content, self.cells, self.coupling.input.every)
+        self._writers.is_heir = self._in_run_folder and handle.is_copy
+        self._signatures = Signatures(handle, self.work, self._in_run_folder)
+
+    def refuse_other_files(self) -> None:
+        """Before the rank joins."""
+        # No file comes into sight before the work folder exists, so look for files first.
+        self._strangers = self._writers.strangers()
+        has_files = self.steps.names() or self.months.names()
+        if has_files and (self._strangers or not self.work.exists()):
+            raise ConfigError(
+                f"{self.out} has files of {self.coupling.name} from another run, or with other "
+                "fields, times or another grid. Choose another folder with --out, or move them "
+                f"away with {HIDDEN}."
+            )
+
+    def _series(self, root: Path, is_zarr: bool) -> list[Series | ZarrSeries]:
         """Of the reads, and of the months."""
-        found: list[Series | ZarrStore] = []
+        found: list[Series | ZarrSeries] = []
         for folder, named in (("", self._file_from), ("monthly", self._month_from)):
-            where = self.coupling.name, self.out / folder, self.out / "rewound" / folder
-            found.append(ZarrStore(*where, named) if is_zarr else Series(*where))
+            where = self.coupling.name, root / folder, root / "rewound" / folder
+            found.append(ZarrSeries(*where, named) if is_zarr else Series(*where))
         return found
 
+    def fence_in(self, link: Link, fence: Fence) -> None:
+        """Once the rank has joined."""
+        self._fence, self.coupling = fence, link.couplings[self.coupling.name]
+        self.is_guest = link.component not in self.run.components
+        self._open(fence.root)
+        self._writers.run, self._writers.rewinds = link.run_id, link.rewinds
+        key = f"{link.component}-{link.run_id}-{len(link.rewinds)}"
+        self.drafts = Drafts(self.work / "drafts", key, link.rank)
+
+    def pass_fence(self) -> None:
+        """Before anything is written."""
+        if not self._fence.is_open:
+            self.check_run_folder()
+            self._fence.open()
+
     def follow(self, link: Link, unread: int) -> None:
-        """Once the rank has joined: remove all drafts, and take back what rewinds abandoned."""
-        writers, self.coupling = self._writers, link.couplings[self.coupling.name]
-        writers.run, writers.history = link.run_id, len(link.rewinds)
-        if writers.is_abandoned() or writers.is_refused(link.run_id):
+        """Remove all drafts, and take back what rewinds and restored backups abandoned."""
+        writers = self._writers
+        if writers.is_abandoned():  # Either this life was, or the run is from a backup.
+            self._fence.confirm()
+        if (writers.is_abandoned() and not writers.heeded()) or writers.is_refused(link.run_id):
             raise self._another_runs()
+        self._refuse_a_present_owner()
+        writers.forget(self._strangers)
         names = map(self.file_of, (unread - self.coupling.input.every, unread))
         archiver = f"{link.component}.{link.run_id}"
         self.stored.refuse_leaving(self.handle.path, archiver, names)
         self.check_run_folder()
         make_folder(self.work)
-        key = f"{link.component}-{link.run_id}-{len(link.rewinds)}"
-        self.drafts = Drafts(self.work / "drafts", key, link.rank)
         self.drafts.clear()
-        self._life = link.run_id and begin_life(self.handle.path, self.handle.folder_id)
-        if link.rewinds and self.cells:
-            with exclusively(self.work / "lock"):
-                if unheeded := link.rewinds[writers.heeded() :]:
-                    self._take_back(self.coupling.first_abandoned(min(unheeded)))
-        if self.cells:
-            self._refuse_other_areas(self.steps, self.file_of(unread))
-            self._refuse_other_areas(self.months, self.month_of(unread))
+        if link.run_id:
+            self._signatures.begin_life()
+        every = self.coupling.input.every
+        if self.cells and (writers.unheeded() or self._signatures.abandoned(every)):
+            make_folder(writers.lock.parent)
+            # Where files cannot be locked, a component can still go on from a backup.
+            is_needed = writers.unheeded() or self.is_guest
+            with exclusively(writers.lock) if is_needed else nullcontext():
+                self._leave_abandoned(unread)
 
-    def _refuse_other_areas(self, store: Series | ZarrStore, name: str) -> None:
-        """A store has one `cell_area` for all its records. It shows which setting they had."""
-        if not isinstance(store, ZarrStore) or (stored := store.area_before(name)) is None:
-            return
-        exists = self.target.grid.mask.ravel()
-        alike = {by: (self.target.area(by) == stored)[exists].sum() for by in ("geometry", "model")}
-        if alike[self.coupling.input.areas] < max(alike.values()):
-            raise ConfigError(
-                f"An edit has changed the areas of {self.coupling.key}, and its store can have "
-                "only one cell_area. Choose another folder with --out: no read is lost."
-            )
+    def _leave_abandoned(self, unread: int) -> None:
+        firsts = [*map(self.coupling.first_abandoned, self._writers.unheeded())]
+        abandoned = self._signatures.abandoned(self.coupling.input.every)
+        if self._writers.predecessors() and not self._in_run_folder:
+            abandoned = {}  # They are its original's.
+        is_unknown = self.is_guest and None in abandoned.values()
+        if is_unknown and not firsts and self.steps.names(self.file_of(unread)):
+            raise self._another_runs()
+        if firsts := firsts + [first for first in abandoned.values() if first is not None]:
+            self._take_back(min(firsts))
+        self._signatures.forget([*abandoned])
+
+    def _refuse_a_present_owner(self) -> None:
+        """A copy may stand in for a run that is lost, but not for one that may go on itself."""
+        writers, name = self._writers, self.coupling.name
+        owners = {(entry.run, entry.content) for entry in writers.predecessors()}
+        for run, content in () if writers.is_heir else owners:
+            signed = Signatures(self.handle, self._work_folder(content), False).places()
+            beside = [(place, str(self.handle.path.resolve())) for place in signed]
+            for home in writers.home_of(run) or beside:
+                if owner := self.handle.find_other(*home):
+                    raise ConfigError(
+                        f"{self.out} has {name} from another run, such as a copy of this one or "
+                        f"its original: the one in {owner}. Choose another folder with --out: no "
+                        "read is lost."
+                    )
 
     def _take_back(self, first: int) -> None:
         """Every step can be repeated. The writers' entries say that all were made."""
@@ -130,13 +178,9 @@ class Place:
         self._writers.go_back(run, last)
 
     def refuse_a_twins(self) -> None:
-        """Before files are taken back. A copy on another file system may have the same `run_id`."""
-        handle = self.handle
-        has_gone_on = partial(may_have_gone_on, handle.path, handle.folder_id)
-        for file in () if self._in_run_folder else self.work.glob("*.life"):
-            life, crossing, _ = file.name.split(".")
-            if crossing != handle.crossing and has_gone_on(life):
-                raise self._another_runs()
+        """Before files are taken back."""
+        if self._signatures.are_a_twins():
+            raise self._another_runs()
 
     def enter(self, t: int, repeated: bool) -> None:
         """Before this rank writes anything of that read."""
@@ -145,16 +189,22 @@ class Place:
             raise self._another_runs()
         if not self.work.exists():  # It has been moved away.
             make_folder(self.work)
-        if self._life:
-            (self.work / f"{self._life}.{self.handle.crossing}.life").touch()
-            self._life = ""
+        if self._first is None or not self._writers.home_of(self._writers.run):
+            keep_level_names(self.work, self.levels)
+            is_open = self.coupling.window(t)[1] < self.bounds(t)[1]
+            self._writers.describe(self.handle.folder_id, self.handle.path.resolve(), is_open)
+            self._signatures.sign()
+            is_there = self.file_of(t) in self.steps.names()
+            self._first = t + self.coupling.input.every if is_there else t
+        if self.is_guest:
+            self._signatures.note(self._first, t)
 
     def check(self) -> None:
         """Raises if this rank may write here no more."""
         self.check_run_folder()
         if self._writers.is_abandoned():  # Ranks of the next history have begun elsewhere.
             log.warning("The run was rewound, and this rank is of the history that it left.")
-            raise RunStopped("the run was rewound.")
+            raise RunStopped(f"{REWOUND}{min(self._writers.unheeded(), default=0)}.")
         if self._writers.is_refused(self._writers.run):
             raise self._another_runs()
 
@@ -176,6 +226,16 @@ class Place:
             return (self.coupling.window(t)[1],) * 2
         parts = [p.stands_for(*p.window(t)) for p in self.coupling.each_part() if p.reduced]
         return min(begin for begin, _ in parts), max(end for _, end in parts)
+
+    def number(self, t: int) -> int:
+        """Of the read, among the digests."""
+        return count_due(self.coupling.input.every, self.run.begin, t)
+
+    def quantities(self, t: int) -> Extents:
+        """What the values of the read that is being written are, for a digest."""
+        return [
+            (1, repr([self.meaning.name, sorted(quantities(self.coupling.at(t)).items())]).encode())
+        ]
 
     def file_of(self, t: int) -> str:
         return self._file_from(self.bounds(t)[0])

@@ -20,7 +20,7 @@ from gridlink import Link
 from gridlink.apps.consumer import Consumer
 from gridlink.apps.polling import IN_BACKGROUND, interval
 from gridlink.errors import ConfigError, EndOfStream, PeerLost, PeerStalled, Timeout
-from gridlink.status import RankStatus
+from gridlink.status import RankStatus, Status
 from gridlink.util.durable import make_folder
 
 _FIRST_LOOKS = 5.0
@@ -38,10 +38,12 @@ class Ranks:
         self._passed: dict[str, int] = {}
         self._away_since: dict[tuple[int, int, str], float] = {}
         self._asked = time.monotonic()
+        self._status = Status(run="")
         self.is_ousted = False
         """Whether the run seems to count this process no more. A get would say why."""
-        for file in folder.glob(f"*.{consumer.name}.{consumer.own_rank}"):
+        for file in folder.glob(f"*-*.{consumer.name}.{consumer.own_rank}"):
             file.unlink(missing_ok=True)
+        self._old_signs = [*folder.glob(f"*.{consumer.name}.{consumer.own_rank}")]
         self._seen: set[str] = set()
         """Every name that the folder has had, since the archive may be moved away."""
         self._unseen: set[str] | None = None
@@ -56,6 +58,8 @@ class Ranks:
         self._seen.update(os.listdir(self._folder))
 
     def post(self, link: Link, unread: Mapping[str, int], ended: Collection[str]) -> None:
+        while self._old_signs:  # Until this life had joined, an earlier one counted as running.
+            self._old_signs.pop().unlink(missing_ok=True)
         self._leave_sign()
         position = _Position(dict(unread), set(ended))
         self._file(link, link.rank).write_bytes(msgspec.json.encode(position))
@@ -77,7 +81,8 @@ class Ranks:
             p.unread.get(name, 0) > t or name in p.ended for p in positions().values()
         ):
             with suppress(Timeout):
-                statuses = self._statuses(link)  # First, or a position could be an earlier job's.
+                # First, or a position could be an earlier job's.
+                statuses = self._statuses(link)
                 own = statuses[link.rank]
                 self.is_ousted = (own.pid, own.state) != (os.getpid(), "running")
                 self._heed(name, t, [(statuses[rank], each) for rank, each in positions().items()])
@@ -89,10 +94,25 @@ class Ranks:
         if self.have_passed(name, t):
             return
         for rank, position in joined:
-            if name in position.ended or rank.state == "closed":
+            if self._has_ended(name, t) if rank.state == "closed" else name in position.ended:
                 raise EndOfStream(f"it has ended for rank {rank.rank}.")
         if self._consumer.inputs is None:  # A guest's rank may be started again at leisure.
             self._refuse_to_outwait([rank for rank, _ in others])
+
+    def _has_ended(self, name: str, t: int) -> bool:
+        """For a rank that has closed. It may have done so before the producer went on."""
+        consumer, status = self._consumer, self._status
+        is_detached = any(c.detached for c in status.components if c.name == consumer.name)
+        return (
+            is_detached
+            or consumer.inputs is not None
+            or any(
+                rank.ended and rank.outputs.get(part.input.output, 0) <= part.window(t)[1]
+                for part in consumer.couplings[name].each_part()
+                for rank in status.ranks
+                if rank.component == part.producer
+            )
+        )
 
     def _elsewhere(self, others: list[RankStatus]) -> list[RankStatus]:
         """It raises at a second look, by which a moved archive would have its signs again."""
@@ -117,7 +137,7 @@ class Ranks:
             who = f"its file waits for {rank.component} rank {rank.rank}, which"
             if rank.state == "lost" and now - since > run.lost:
                 raise PeerLost(f"{who} is lost. Start it again.", rank.component, rank.rank)
-            if rank.state == "absent" and now - since > run.stalled:
+            if rank.state in ("absent", "closed") and now - since > run.stalled:
                 raise PeerStalled(f"{who} has not joined. Start it.", rank.component, rank.rank)
 
     def _statuses(self, link: Link) -> dict[int, RankStatus]:
@@ -125,8 +145,9 @@ class Ranks:
         self._asked, component = time.monotonic(), link.component
         unlisted = RankStatus(component=component, rank=0)
         unlisted.state = "closed" if link.run_id else "running"
-        listed = self._consumer.handle.status().ranks if link.run_id else []
-        found = {rank.rank: rank for rank in listed if rank.component == component}
+        if link.run_id:
+            self._status = self._consumer.handle.status()
+        found = {rank.rank: rank for rank in self._status.ranks if rank.component == component}
         return dict.fromkeys(range(link.spec.ranks), unlisted) | found
 
     def _position(self, link: Link, rank: int) -> _Position:

@@ -1,11 +1,27 @@
 """The part of a grid whose centres lie in a box. Its cells are the grid's own."""
 
+from collections.abc import Iterable
+
 import numpy as np
+from msgspec import structs
 
 from gridlink import Grid
 from gridlink.apps.choices import Box
 from gridlink.errors import ConfigError
-from gridlink.geometry import Bools, Floats, Ints
+from gridlink.geometry import Bools, Cells, Floats, Ints
+from gridlink.spec import SCALARS, Coupling
+
+
+def refuse_global_reads(couplings: Iterable[Coupling]) -> None:
+    """They would put what the rest of the globe has into the region's cells."""
+    for part in (part for coupling in couplings for part in coupling.each_part()):
+        for name in part.input.fields if part.input.grid != SCALARS else ():
+            if part.input.strays != "drop" or part.input.conserve_of(name):
+                key = "strays" if part.input.strays != "drop" else "conserve"
+                raise ConfigError(
+                    f'{part.key}: with `{key}`, --region would gather the "{name}" of the whole '
+                    "grid into its own cells. Leave out one of the two."
+                )
 
 
 def within(grid: Grid, box: Box) -> Grid:
@@ -21,7 +37,11 @@ def within(grid: Grid, box: Box) -> Grid:
         )
     if not grid.is_rectilinear:  # Land counts, since a coast may move, unless it was left blank.
         inside &= cells.mask | (cells.area() > 0)
+    elif (np.diff(np.flatnonzero(inside.reshape(grid.shape).any(0))) > 1).any():
+        inside &= _once(cells)  # Across the ends, repeated columns are in the way.
     index = _enclosing(inside.reshape(grid.shape))
+    if grid.is_rectilinear:
+        index = index[:, inside[index].any(0)]
 
     def part(values: Floats | None) -> Floats | None:
         return None if values is None else values[index]
@@ -44,6 +64,15 @@ def within(grid: Grid, box: Box) -> Grid:
     edges = np.append(begins, ends[-1]), grid.lat[rows[0] : rows[-1] + 2]
     lines = lon[index[0]] + turns, lat[index[:, 0]]
     return Grid.rectilinear(*edges, mask, centres=lines, model_area=area)
+
+
+def _once(cells: Cells) -> Bools:
+    """The cells of a rectilinear grid, but of like columns only the one that is least masked."""
+    rows, width = cells.shape
+    original = structs.replace(cells, mask=np.ones_like(cells.mask)).originals[:width]
+    best = np.argsort(-cells.mask.reshape(rows, width).sum(0), kind="stable")
+    kept = best[np.unique(original[best], return_index=True)[1]]
+    return np.tile(np.isin(np.arange(width), kept), rows)
 
 
 def _enclosing(inside: Bools) -> Ints:

@@ -2,15 +2,22 @@
 
 import filecmp
 import logging
+import os
 import re
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
+from numpy.typing import NDArray
+
+from gridlink.apps.archive.dataset import dataset
 from gridlink.util.durable import make_folder, sync_folder
 from gridlink.util.exclusive import unused
 
 log = logging.getLogger(__name__)
+Record = dict[str, NDArray[Any]]
+"""By variable, one read's values as they are stored."""
 
 
 class Series:
@@ -22,6 +29,23 @@ class Series:
         """In order of time, from that name on."""
         found = filter(self._pattern.fullmatch, (file.name for file in self._folder.glob("*")))
         return sorted((name for name in found if order(name) >= order(first)), key=order)
+
+    def ending_from(self, time: int) -> list[str]:
+        """Those whose bounds are known to end then or later."""
+        found: list[str] = []
+        for name in reversed(self.names()):
+            record = self.record(name)
+            if (ends := record.get("time_bnds", record.get("time"))) is not None:
+                if ends.max() < time:
+                    break
+                found.insert(0, name)
+        return found
+
+    def record(self, name: str) -> Record:
+        """Empty if the file cannot be read."""
+        with suppress(OSError, RuntimeError), dataset(self._folder / name) as file:
+            return {n: each[:] for n, each in file.variables.items() if "time" in each.dimensions}
+        return {}
 
     def publish(self, draft: Path, name: str) -> None:
         """A file that has the name already is taken back, unless it has the very same bytes."""
@@ -45,8 +69,8 @@ class Series:
 
 
 def tell_of_going_back(name: str, rewound: Path, count: int) -> None:
-    stem = name.removesuffix(".nc")
-    log.warning("The run has gone back to %s. Reads moved to %s: %d", stem, rewound, count)
+    stem, folder = name.removesuffix(".nc"), os.path.normpath(rewound)
+    log.warning("The run has gone back to %s. Reads moved to %s: %d", stem, folder, count)
 
 
 def order(name: str) -> list[int]:

@@ -20,10 +20,14 @@ def unfinished(handle: RunHandle, run: RunSpec, coupling: Coupling, t: int) -> s
         return ""
     lacking = count_due(period, unput, last) + 1
     what = "its last put" if lacking == 1 else f"its last {lacking} puts"
-    text = (
-        f"{cause} it lacks {what}, up to {time_label(run, last)}. "
-        "A later job that puts on from there completes it."
-    )
+    text = f"{cause} it lacks {what}, up to {time_label(run, last)}. "
+    if coupling.consumer in run.components:
+        text += "A later job that puts on from there completes it."
+    else:
+        text += (
+            "A guest's reads end with the job, so no later one can write it. An archiver in the "
+            "run file misses nothing."
+        )
     if lacking == 1 and not read.lag:
         text += (
             " If each put stands for the period that it begins, as in a loop over range(0, end), "

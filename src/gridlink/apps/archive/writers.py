@@ -1,17 +1,22 @@
 """Which run writes an input's files, so that an archive never mixes two.
 
 Each rank keeps an empty file whose name says what it writes, for which run, and how far it has
-come. A copy of a run has another identity but the same past, so either of the two may go on where
-the archive ends. The other then finds a read there that it has not made, and is refused. A rank
-makes its entry before it looks at the others, so of two that come at once, one sees the other.
+come. A copy of a run has another identity but the same past, so it may go on where the archive ends
+if its original is gone. Should that return, it finds a read there that it has not made, and is
+refused. A rank makes its entry before it looks at the others, so of two that come at once, one sees
+the other.
 """
 
+import os
 from contextlib import suppress
+from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from gridlink.spec import Period
-from gridlink.util.durable import make_folder, sync_folder
+from gridlink.util.durable import make_folder, sync_folder, write_whole
 
 _BLANK = "blank"
 """In place of a run, for cells without sources: they are the same in every history."""
@@ -38,9 +43,44 @@ class Writers:
         self._folder, self._content, self._cells, self._every = folder, content, cells, every
         self._made: int | None = None
         """The last read that the run had made before this life of the rank."""
-        self.run, self.history = "", 0
+        self.run = ""
+        self.rewinds: tuple[int, ...] = ()
         self.is_heir = False
         """Whether the files were copied with this run, so that all of them are its own."""
+
+    @property
+    def history(self) -> int:
+        return len(self.rewinds)
+
+    @property
+    def lock(self) -> Path:
+        """For taking files back. A frozen rank of an earlier history has another."""
+        return self._folder / f"{self.history}.lock"
+
+    def describe(self, folder_id: str, path: Path, ends_are_open: bool) -> None:
+        """For those who come without this run, or without this input."""
+        home = f"{folder_id} ".encode() + os.fsencode(path)
+        write_whole(self._folder / f"{self.run}.home", home, 0o666)
+        write_whole(self._folder / "ends", b"open" if ends_are_open else b"closed", 0o666)
+
+    def home_of(self, run: str) -> list[tuple[str, str]]:
+        """The `folder_id` and the path that it last had, if it said."""
+        with suppress(FileNotFoundError):
+            said = os.fsdecode((self._folder / f"{run}.home").read_bytes())
+            return [said.partition(" ")[::2]]
+        return []
+
+    def ends_are_open(self) -> bool:
+        """Whether a file is known to lack the put at the end of its bounds."""
+        return (file := self._folder / "ends").exists() and file.read_bytes() == b"open"
+
+    def predecessors(self) -> list[Entry]:
+        """Those of other runs, unless this one has taken over from them."""
+        entries = [entry for entry in self._entries() if entry.stop and entry.run != _BLANK]
+        return [] if any(entry.run == self.run for entry in entries) else entries
+
+    def has_entries(self) -> bool:
+        return any(entry.content == self._content for entry in self._entries())
 
     def strangers(self) -> list[Entry]:
         """Those that write other content."""
@@ -50,9 +90,26 @@ class Writers:
         for entry in entries:
             (self._folder / entry.name).unlink(missing_ok=True)
 
-    def heeded(self) -> int:
-        """The history of the oldest files."""
-        return min((entry.history for entry in self._entries()), default=0)
+    def unheeded(self) -> tuple[int, ...]:
+        """The cuts of the rewinds that only the run has had, or after a restore, only the files."""
+        heeded = self.heeded()
+        if heeded is None:
+            # A backup that is refreshed keeps old entries. Only the latest tells.
+            own = [entry.history for entry in self._entries() if entry.run == self.run]
+            oldest = min((entry.history for entry in self._entries()), default=0)
+            return self.rewinds[max(own, default=oldest) :]
+        pairs = zip(heeded, self.rewinds, strict=False)
+        shared = len([*takewhile(lambda pair: pair[0] == pair[1], pairs)])
+        return heeded[shared:] + self.rewinds[shared:]
+
+    def heeded(self) -> tuple[int, ...] | None:
+        """The run's rewinds when files were last taken back, if that was noted."""
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            return msgspec.json.decode(self._heeded_file().read_bytes(), type=tuple[int, ...])
+        return None
+
+    def _heeded_file(self) -> Path:
+        return self._folder / f"{self._content}.rewinds"
 
     def is_abandoned(self) -> bool:
         """Whether the files have heeded a rewind of this run that this rank does not know of."""
@@ -83,8 +140,8 @@ class Writers:
             new = entry._replace(time=min(entry.time, t), history=self.history)
             (self._folder / new.name).touch()
         sync_folder(self._folder)
-        self.forget([entry for entry in entries if entry.history < self.history])
-        sync_folder(self._folder)
+        self.forget([entry for entry in entries if entry.history != self.history])
+        write_whole(self._heeded_file(), msgspec.json.encode(self.rewinds), 0o666)
 
     def enter(self, run: str, t: int, repeated: bool) -> bool:
         """Whether this run may write the read at `t`. If it may not, it never may."""
@@ -128,10 +185,14 @@ class Writers:
         return [entry for entry in own if entry.start < cells.stop and cells.start < entry.stop]
 
     def _entries(self) -> list[Entry]:
-        entries = []
-        for file in self._folder.glob("*"):
-            with suppress(ValueError):
-                content, run, *numbers = file.name.split(".")
-                start, stop, time, history = map(int, numbers)
-                entries.append(Entry(content, run, start, stop, time, history))
-        return entries
+        return entries_in(self._folder)
+
+
+def entries_in(folder: Path) -> list[Entry]:
+    entries = []
+    for file in folder.glob("*"):
+        with suppress(ValueError):
+            content, run, *numbers = file.name.split(".")
+            start, stop, time, history = map(int, numbers)
+            entries.append(Entry(content, run, start, stop, time, history))
+    return entries

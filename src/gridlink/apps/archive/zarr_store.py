@@ -1,13 +1,12 @@
-"""One input's reads as one Zarr store, which has the grid once.
+"""Reads of one meaning as one Zarr store, which has the grid once.
 
 It follows version 2 of the specification, and xarray's convention for naming dimensions. It is
 written here because the library neither syncs a file nor appends to several arrays at once.
 Here a read's chunks go to disk first, and it exists once the consolidated metadata counts it.
 """
 
-import shutil
 import zlib
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -17,8 +16,8 @@ import netCDF4
 import numpy as np
 from numpy.typing import NDArray
 
-from gridlink.apps.archive.series import order, tell_of_going_back
-from gridlink.errors import ConfigError
+from gridlink.apps.archive.dataset import dataset
+from gridlink.apps.archive.series import Record, tell_of_going_back
 from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.exclusive import unused
 
@@ -28,38 +27,63 @@ _Cells = Mapping[tuple[str, ...], NDArray[np.bool_]]
 """By the dimensions of their grid."""
 _TIMES = "time", "time_bnds"
 _TIMES_A_CHUNK = 1024
-_MEANING = "units", "cell_methods", "comment", "regridding", "_ARRAY_DIMENSIONS"
+_COUNT = "time/.zarray"
 
 
 class ZarrStore:
-    """It stands for a `Series`. Each record goes by the name that its file would have."""
-
-    def __init__(
-        self, input: str, folder: Path, rewound: Path, named: Callable[[int], str]
-    ) -> None:
-        """`named` gives that name for the time at which a record begins."""
-        self._path, self._rewound, self._named = folder / f"{input}.zarr", rewound, named
+    def __init__(self, path: Path, rewound: Path, named: Callable[[int], str]) -> None:
+        """`named` gives a record's name for the time at which it begins."""
+        self._path, self._rewound, self._named = path, rewound, named
         self._has_grid = False
         """Whether the store is known to place all of this job's cells."""
 
-    def names(self, first: str = "") -> list[str]:
-        metadata = self._metadata()
-        times = self._times(metadata, "time_bnds" if "time_bnds/.zarray" in metadata else "time")
-        found = (self._named(int(each.min())) for each in times)
-        return [name for name in found if order(name) >= order(first)]
+    def names(self) -> list[str]:
+        return [self._named(int(each.min())) for each in self._bounds()]
 
-    def publish(self, draft: Path, name: str) -> None:
-        """Records from that time on are taken back, unless this is the last one over again."""
-        with netCDF4.Dataset(draft) as source:
-            source.set_auto_maskandscale(False)
+    def ending_from(self, time: int) -> list[str]:
+        return [self._named(int(each.min())) for each in self._bounds() if each.max() >= time]
+
+    def record(self, name: str) -> Record:
+        """Without the fields that cannot be read."""
+        metadata, at, found = self._metadata(), self.names().index(name), {}
+        for key in _with_records(metadata) - {*_TIMES}:
+            shape, dtype = (metadata[f"{key}/.zarray"][each] for each in ("shape", "dtype"))
+            chunks = (_key([at, *level], len(shape)) for level in np.ndindex(*shape[1:-2]))
+            with suppress(FileNotFoundError, zlib.error):
+                found[key] = np.stack([_unpacked(self._path / key / c, dtype) for c in chunks])
+        return found
+
+    def has(self, draft: Path) -> bool:
+        with dataset(draft) as source:
+            times = self._times(metadata := self._metadata(), "time")
+            same = np.flatnonzero(times == source["time"][0])
+            return any(
+                self._has(source, int(at)) and not self._changed(source, metadata) for at in same
+            )
+
+    def make_way(self, draft: Path, name: str) -> None:
+        """Takes back the records from the draft's time on."""
+        with dataset(draft) as source:
             times = self._times(self._metadata(), "time")
             if (at := int(np.searchsorted(times, source["time"][0]))) < len(times):
-                if times[at] == source["time"][0] and self._has(source, at):
-                    return
                 self._cut(at, name)
+
+    def obstacle(self, draft: Path) -> str:
+        """Why the draft cannot be added without harm to what is here."""
+        if not (old := self._metadata()):
+            is_damaged = any(self._path.glob("*/[1-9]*"))
+            return f"{self._path.name} has lost its metadata" * is_damaged
+        with dataset(draft) as source:
+            key = self._changed(source, old)
+        return key and f'An edit has changed what "{key}" means'
+
+    def append(self, draft: Path) -> None:
+        with dataset(draft) as source:
             old, new = self._metadata(), _metadata_of(source)
-            self._refuse_other_meanings(old, new)
+            at = old[_COUNT]["shape"][0] if old else 0
             if not old:  # Otherwise a store that is moved just now would be made anew in part.
+                if self.obstacle(draft) or self._metadata():  # It was out of sight for a moment.
+                    raise FileNotFoundError(self._path)
                 make_folder(self._path)
             retired = {} if self._has_grid else self._retired(source, old)
             for key, variable in source.variables.items():
@@ -68,23 +92,19 @@ class ZarrStore:
                 )
                 if is_new or "time" in variable.dimensions:
                     (self._path / key).mkdir(exist_ok=True)
+                    for scrap in () if self._has_grid else (self._path / key).glob(".[0-9]*"):
+                        scrap.unlink()
                     for file, content in self._chunks(variable, at, retired):
                         write_whole(file, content, 0o666)
         for key in _with_records(old) - _with_records(new):  # A rewind may have left these.
             for file in (self._path / key).glob(f"{at}.*"):
                 file.unlink()
         sync_folder(self._path)
+        if before := old.get(".zattrs", {}).get("source"):
+            now = new[".zattrs"]["source"]
+            new[".zattrs"]["source"] = before + f"; later {now}" * (not before.endswith(now))
         _commit(self._path, old | new, at + 1)
         self._has_grid = True
-
-    def area_before(self, name: str) -> NDArray[Any] | None:
-        """Each cell's, if any record comes before that one."""
-        if self.names() == self.names(name):
-            return None
-        metadata = self._metadata()
-        ties = (each["cell_measures"] for each in metadata.values() if "cell_measures" in each)
-        key = next(ties).removeprefix("area: ")
-        return _unpacked(self._path / key / _key([], len(metadata[f"{key}/.zarray"]["shape"])))
 
     def _retired(self, source: netCDF4.Dataset, old: _Metadata) -> _Cells:
         """Cells that no rank tells of since the coast moved. Earlier records need their places."""
@@ -94,38 +114,67 @@ class ZarrStore:
         stored = _unpacked(self._path / area.name / _key([], area.ndim)).reshape(area.shape)
         return {area.dimensions: (stored > 0) & ~(area[:] > 0)}
 
-    def take_back(self, names: Sequence[str]) -> None:
-        """They are the last ones."""
-        if names and names[0] in (own := self.names()):
-            self._cut(own.index(names[0]), names[0])
+    def take_back(self, names: Collection[str]) -> None:
+        """From the first of them on."""
+        wanted = set(names)
+        for at, name in enumerate(self.names()):
+            if name in wanted:
+                return self._cut(at, name)
 
     def _cut(self, kept: int, name: str) -> None:
         """The store in `rewound` has all the times, but fields only in the records taken back."""
-        metadata, copy = self._metadata(), unused(self._rewound / self._path.name)
-        count, fields = len(self._times(metadata, "time")), _with_records(metadata) - {*_TIMES}
+        metadata, copy = self._metadata(), unused(self._rewound)
+        count = len(self._times(metadata, "time"))
+        if kept:
+            self._link(metadata, range(kept, count), copy)
+            _commit(copy, metadata, count)
+            _commit(self._path, metadata, kept)
+        else:
+            make_folder(copy.parent)
+            self._path.rename(copy)
+            sync_folder(copy.parent)
+            sync_folder(self._path.parent)
+        tell_of_going_back(name, copy.parent, count - kept)
+
+    def _link(self, metadata: _Metadata, records: range, copy: Path) -> None:
+        fields = _with_records(metadata) - {*_TIMES}
         for key in {path.partition("/")[0] for path in metadata if "/" in path}:
             make_folder(copy / key)
             for file in (self._path / key).glob("[0-9]*"):
-                if key not in fields or kept <= int(file.name.partition(".")[0]) < count:
+                if key not in fields or int(file.name.partition(".")[0]) in records:
                     (copy / key / file.name).hardlink_to(file)
             sync_folder(copy / key)
-        _commit(copy, metadata, count)
-        _commit(self._path, metadata, kept)
-        if not kept:
-            shutil.rmtree(self._path)
-        tell_of_going_back(name, self._rewound, count - kept)
 
-    def _refuse_other_meanings(self, old: _Metadata, new: _Metadata) -> None:
+    def _changed(self, source: netCDF4.Dataset, old: _Metadata) -> str:
+        """A variable that would say something else of the stored records, if there is one."""
+        new = _metadata_of(source)
+
         def meaning(metadata: _Metadata, key: str) -> list[object]:
-            array, labels = metadata[f"{key}/.zarray"], metadata[f"{key}/.zattrs"]
-            return [array["dtype"], array["shape"][1:], *map(labels.get, _MEANING)]
+            array = metadata[f"{key}/.zarray"]
+            return [array["dtype"], array["shape"][1:], metadata[f"{key}/.zattrs"]]
 
-        for key in sorted(_with_records(old) & _with_records(new)):
-            if meaning(old, key) != meaning(new, key):
-                raise ConfigError(
-                    f'An edit has changed the units or the method of "{key}", and {self._path} can '
-                    "have only one of each. Choose another folder with --out: no read is lost."
+        for key, variable in source.variables.items():
+            if f"{key}/.zarray" not in old:
+                continue
+            is_level = variable.dimensions == (key,) and key.startswith("level_")
+            if (is_level or "time" in variable.dimensions) and meaning(old, key) != meaning(
+                new, key
+            ):
+                return key
+            kind = new[f"{key}/.zattrs"].get("standard_name")
+            if is_level or (kind == "cell_area" and "time" not in variable.dimensions):
+                was, now = (
+                    _unpacked(self._path / key / _key([], variable.ndim), variable.dtype),
+                    variable[:].ravel(),
                 )
+                both = is_level | ((was > 0) & (now > 0))  # A coast may move.
+                if not np.allclose(was[both], now[both], rtol=1e-9, atol=0):
+                    return key
+        return ""
+
+    def _bounds(self) -> NDArray[Any]:
+        metadata = self._metadata()
+        return self._times(metadata, "time_bnds" if "time_bnds/.zarray" in metadata else "time")
 
     def _has(self, source: netCDF4.Dataset, at: int) -> bool:
         fields = (
@@ -162,11 +211,17 @@ class ZarrStore:
         return np.concatenate([np.empty(0), *map(_unpacked, files)]).reshape(-1, *rest)[:count]
 
     def _metadata(self) -> _Metadata:
-        """Empty for a store with no records."""
-        with suppress(FileNotFoundError):
+        """Empty for a store with no records. The summary is optional, so users may drop it."""
+        try:
             found = msgspec.json.decode((self._path / ".zmetadata").read_bytes())["metadata"]
-            return dict(found) if found["time/.zarray"]["shape"][0] else {}
-        return {}
+        except (FileNotFoundError, msgspec.DecodeError):
+            patterns = ".zgroup", ".zattrs", "*/.zarray", "*/.zattrs"
+            found = {
+                str(file.relative_to(self._path)): msgspec.json.decode(file.read_bytes())
+                for pattern in patterns
+                for file in self._path.glob(pattern)
+            }
+        return dict(found) if _COUNT in found and found[_COUNT]["shape"][0] else {}
 
 
 def _metadata_of(source: netCDF4.Dataset) -> _Metadata:
@@ -192,7 +247,8 @@ def _commit(store: Path, metadata: _Metadata, records: int) -> None:
     for key in _with_records(metadata):
         metadata[f"{key}/.zarray"]["shape"][0] = records
     whole = {".zmetadata": {"zarr_consolidated_format": 1, "metadata": metadata}}
-    for path, entry in (metadata | whole).items():
+    parts = sorted(metadata.items(), key=lambda part: part[0] == _COUNT)  # It tells of the rest.
+    for path, entry in [*parts, *whole.items()]:
         file, content = store / path, msgspec.json.encode(entry, order="sorted")
         if not (file.exists() and file.read_bytes() == content):
             write_whole(file, content, 0o666)
@@ -214,9 +270,10 @@ def _key(numbers: list[int], dimensions: int) -> str:
     return ".".join(map(str, numbers + [0] * (dimensions - len(numbers))))
 
 
-def _unpacked(chunk: Path) -> NDArray[Any]:
+def _unpacked(chunk: Path, dtype: Any = "f8") -> NDArray[Any]:
+    little = np.dtype(dtype).newbyteorder("<")
     shuffled = np.frombuffer(zlib.decompress(chunk.read_bytes()), np.uint8)
-    return shuffled.reshape(8, -1).T.copy().view("<f8").ravel()
+    return np.ravel(shuffled.reshape(little.itemsize, -1).T.copy().view(little))
 
 
 def _packed(values: NDArray[Any]) -> bytes:

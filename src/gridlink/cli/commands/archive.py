@@ -51,6 +51,7 @@ def command(
     """Write a run's fields as CF NetCDF: by default, daily means of them all."""
     from gridlink import RunHandle
     from gridlink.apps.archive.archiver import archive
+    from gridlink.apps.archive.region import refuse_global_reads
     from gridlink.apps.choices import box_of, chosen_grid, guest_inputs, is_size
     from gridlink.apps.consumer import Consumer
     from gridlink.dates import DAY
@@ -68,4 +69,6 @@ def command(
     box = box_of(region) if region and not is_size(grid) else None
     chosen = chosen_grid(grid, "" if box else region)
     consumer = Consumer(handle, name, rank, chosen, inputs, ranks or 1)
+    if region:
+        refuse_global_reads(consumer.couplings.values())
     archive(consumer, out or handle.path / "archive", monthly, format=format, region=box)

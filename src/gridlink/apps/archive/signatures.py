@@ -1,0 +1,68 @@
+"""Which lives have written an input's files, and whether the run's folder remembers them.
+
+A folder that was restored from a backup, or copied, lacks what came after. A component then makes
+those reads again, and so finds the later files. A guest may attach past them, so it notes how far
+it has come, both here and in the run's folder.
+"""
+
+from pathlib import Path
+
+from gridlink import RunHandle
+from gridlink.spec import Period
+from gridlink.util import lives
+from gridlink.util.durable import sync_folder, write_whole
+
+
+class Signatures:
+    def __init__(self, handle: RunHandle, work: Path, in_run_folder: bool) -> None:
+        self._handle, self._work, self._in_run_folder = handle, work, in_run_folder
+        self._life = ""
+
+    def begin_life(self) -> None:
+        self._life = self._life or lives.begin_life(self._handle.path, self._handle.folder_id)
+
+    def sign(self) -> None:
+        if self._life:
+            self._file().touch()
+
+    def note(self, first: int, last: int) -> None:
+        """Before a guest writes the read at `last`."""
+        if self._life:
+            lives.note_progress(self._handle.path, self._life, last)
+            write_whole(self._file(), f"{first} {last}".encode(), 0o666)
+
+    def are_a_twins(self) -> bool:
+        """A copy on another file system may have the same `run_id`."""
+        handle = self._handle
+        return not self._in_run_folder and any(
+            crossing != handle.crossing
+            and lives.may_have_gone_on(handle.path, handle.folder_id, life)
+            for life, crossing, _ in (file.name.split(".") for file in self._work.glob("*.life"))
+        )
+
+    def abandoned(self, every: Period) -> dict[Path, int | None]:
+        """Those that a restored backup lacks, each with the first such read if that is known."""
+        handle, found = self._handle, dict[Path, int | None]()
+        for file in self._work.glob("*.life"):
+            life, crossing, _ = file.name.split(".")
+            if crossing != handle.crossing and not self._in_run_folder:
+                continue
+            times = [int(word) for word in file.read_bytes().split() if word.isdigit()]
+            known = lives.progress(handle.path, life) if times else None
+            if lives.is_abandoned(handle.path, handle.folder_id, life):
+                found[file] = times[0] if times else None
+            elif times and known is not None and known < times[-1]:
+                found[file] = times[0] if known < times[0] else known + every
+        return found
+
+    def forget(self, files: list[Path]) -> None:
+        for file in files:
+            file.unlink(missing_ok=True)
+        sync_folder(self._work)
+
+    def places(self) -> set[str]:
+        """The `folder_id` of each run that has signed."""
+        return {file.name.partition("-")[0] for file in self._work.glob("*.life")}
+
+    def _file(self) -> Path:
+        return self._work / f"{self._life}.{self._handle.crossing}.life"

@@ -1,0 +1,62 @@
+"""One input's Zarr stores. A store has one meaning for each name, so an edit may begin the next."""
+
+import logging
+import re
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from gridlink.apps.archive.series import Record, order
+from gridlink.apps.archive.zarr_store import ZarrStore
+
+log = logging.getLogger(__name__)
+
+
+class ZarrSeries:
+    """It stands for a `Series`. Each record goes by the name that its file would have."""
+
+    def __init__(
+        self, input: str, folder: Path, rewound: Path, named: Callable[[int], str]
+    ) -> None:
+        """`named` gives that name for the time at which a record begins."""
+        self._input, self._folder, self._rewound, self._named = input, folder, rewound, named
+        self._opened: dict[int, ZarrStore] = {}
+
+    def names(self, first: str = "") -> list[str]:
+        found = (name for store in self._stores().values() for name in store.names())
+        return sorted((name for name in found if order(name) >= order(first)), key=order)
+
+    def ending_from(self, time: int) -> list[str]:
+        return [name for store in self._stores().values() for name in store.ending_from(time)]
+
+    def record(self, name: str) -> Record:
+        holders = (store for store in self._stores().values() if name in store.names())
+        return next((store.record(name) for store in holders), {})
+
+    def publish(self, draft: Path, name: str) -> None:
+        """Records from that time on are taken back, unless this is one of them over again."""
+        if any(store.has(draft) for store in self._stores().values()):
+            return
+        for store in reversed(self._stores().values()):
+            store.make_way(draft, name)
+        last = max(self._stores(), default=1)
+        if obstacle := self._store(last).obstacle(draft):
+            last += 1
+            log.warning("%s, so %s goes on in %s.", obstacle, self._input, self._name(last))
+        self._store(last).append(draft)
+
+    def take_back(self, names: Sequence[str]) -> None:
+        """They are the last ones."""
+        for store in reversed(self._stores().values()) if names else ():
+            store.take_back(names)
+
+    def _stores(self) -> dict[int, ZarrStore]:
+        pattern = re.compile(rf"{re.escape(self._input)}(?:\.([1-9]\d?\d?))?\.zarr")
+        found = filter(None, (pattern.fullmatch(each.name) for each in self._folder.glob("*.zarr")))
+        return {number: self._store(number) for number in sorted(int(m[1] or 1) for m in found)}
+
+    def _store(self, number: int) -> ZarrStore:
+        path, rewound = self._folder / self._name(number), self._rewound / self._name(1)
+        return self._opened.setdefault(number, ZarrStore(path, rewound, self._named))
+
+    def _name(self, number: int) -> str:
+        return self._input + f".{number}" * (number > 1) + ".zarr"

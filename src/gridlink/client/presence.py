@@ -1,0 +1,47 @@
+"""Whether a link is still its rank's, for those who write files outside the run."""
+
+import os
+import time
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from gridlink.client import admin
+from gridlink.client.link import Link
+from gridlink.errors import RunStopped, Timeout
+from gridlink.util.fence import Fence, Life
+from gridlink.wire.records import FENCED, REWOUND, STOPPED
+
+_MOST_DENIALS = 3
+"""A broker that has just lost its shard may still tell of an earlier life."""
+
+
+def fence_for(link: Link, folder: Path, passes: str) -> Fence:
+    run, age = "replay", (0, 0)
+    if link.run_id:
+        run = link.run_id + link.folder.manifest().crossing
+        age = link._session.generation, link._session.life
+    life = Life(run, link.component, link.rank, link.spec.ranks, len(link.rewinds), *age)
+    return Fence(folder, passes, life, partial(_confirm, link))
+
+
+def _confirm(link: Link) -> None:
+    """Returns once the run has said that this process is the link's rank, in its history."""
+    deadline, denials = time.monotonic() + link.run.stalled, 0
+    while link.run_id:
+        if link.folder.stopped_file.exists():
+            raise STOPPED.error()
+        with suppress(Timeout):
+            status = admin.status(link.folder)
+            if later := status.rewinds[len(link.rewinds) :]:
+                raise RunStopped(f"{REWOUND}{min(later)}.")
+            for rank in status.ranks:
+                if (rank.component, rank.rank) == (link.component, link.rank) and rank.pid:
+                    if (rank.pid, rank.life) == (os.getpid(), link._session.life):
+                        return
+                    denials += 1
+        if denials > _MOST_DENIALS:
+            raise FENCED.error()
+        if time.monotonic() > deadline:
+            raise Timeout(f"The run no longer lists {link.component} rank {link.rank}.")
+        time.sleep(0.5)

@@ -1,0 +1,127 @@
+"""Keeps a rank that was frozen and replaced from changing a folder when it wakes.
+
+No check before a write could, since the freeze may come between the two. No lock could either,
+since the frozen process would hold it. So each life of a rank has a folder of its own, its pass,
+and names every file by way of it: PASS/../../../sea.zarr. The next life removes that folder, and
+the system then fails whatever the earlier one tries.
+"""
+
+import errno
+import os
+import shutil
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from gridlink.util.durable import make_folder, sync_file, sync_folder
+from gridlink.util.exclusive import exclusively
+from gridlink.util.file_errors import StrictPath
+
+_PASS, _OPEN_FILE = ".pass", "open"
+
+
+class Life(NamedTuple):
+    run: str
+    component: str
+    rank: int
+    ranks: int
+    history: int
+    generation: int
+    number: int
+
+    def excludes(self, other: "Life") -> bool:
+        is_in_the_way = self.ranks != other.ranks or self.rank == other.rank
+        return self.history != other.history or (
+            self.component == other.component and is_in_the_way
+        )
+
+    def follows(self, other: "Life") -> bool:
+        return (self.generation, self.number) > (other.generation, other.number)
+
+
+class _FencedPath(StrictPath):
+    def mkdir(self, mode: int = 0o777, parents: bool = False, exist_ok: bool = False) -> None:
+        """Making a folder's parents must not bring a pass back."""
+        if self.suffix == _PASS:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), str(self))
+        super().mkdir(mode, parents, exist_ok)
+
+
+class Fence:
+    def __init__(self, folder: Path, passes: str, life: Life, confirm: Callable[[], None]) -> None:
+        """`passes` is a path within the folder. `confirm` raises if this life has been replaced."""
+        self._life, self.confirm, self._has_opened = life, confirm, False
+        name = ".".join([*map(str, life), os.urandom(4).hex()]) + _PASS
+        self._pass = StrictPath(folder, passes, name)
+        back = os.path.relpath(folder.resolve(), self._pass.resolve())
+        self.root: Path = _FencedPath(self._pass, back)
+        """The folder, for as long as this life has its pass."""
+
+    @property
+    def is_open(self) -> bool:
+        return self._pass.exists()
+
+    def open(self) -> None:
+        """At first, and if the folder was moved away. Raises if this life has been replaced.
+
+        It is confirmed after the look, so no pass that is removed can be a later life's.
+        """
+        try:
+            make_folder(self._pass)
+            (self._pass / "kept").touch()  # Those who tidy an archive remove empty folders.
+            rivals = dict(self._rivals())
+            if any(self._has_opened or not self._life.follows(each) for each in rivals.values()):
+                self.confirm()
+            for rival in rivals:
+                _revoke(rival)
+        except BaseException:
+            _remove(self._pass)
+            raise
+        self._has_opened = True
+
+    def _rivals(self) -> Iterator[tuple[Path, Life]]:
+        for other in self._pass.parent.glob(f"{self._life.run}.*"):
+            run, component, *numbers = other.name.split(".")[:-2]
+            life = Life(run, component, *map(int, numbers))
+            if other != self._pass and self._life.excludes(life):
+                yield other, life
+
+
+@contextmanager
+def in_place(file: Path) -> Iterator[None]:
+    """Around the opening and changing of a file, since a descriptor outlives a pass."""
+    marks = [each / _OPEN_FILE for each in file.parents if each.suffix == _PASS]
+    mark = marks[0] if isinstance(file, _FencedPath) else None
+    if mark:
+        mark.unlink(missing_ok=True)
+        mark.symlink_to(file.relative_to(mark.parent))
+    try:
+        yield
+    finally:
+        if mark:
+            mark.unlink()
+
+
+def _revoke(given: Path) -> None:
+    """Ranks may do so side by side. A file that its owner may have open is replaced by a copy."""
+    revoked = given.with_suffix(".revoked")
+    if revoked.exists():  # A refreshed backup may have both.
+        _remove(given)
+    with suppress(FileNotFoundError):
+        given.rename(revoked)
+    if (mark := revoked / _OPEN_FILE).exists():
+        with exclusively(given.with_name("lock")), suppress(FileNotFoundError):
+            file = (revoked / mark.readlink()).resolve()
+            shutil.copy(file, copy := revoked / "copy")
+            sync_file(copy)
+            copy.replace(file)
+            sync_folder(file.parent)
+            mark.unlink()
+    _remove(revoked)
+
+
+def _remove(folder: Path) -> None:
+    while folder.exists():
+        with suppress(FileNotFoundError):
+            shutil.rmtree(folder)

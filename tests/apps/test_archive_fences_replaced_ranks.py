@@ -1,0 +1,132 @@
+"""Only the present life of the present run writes."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import psutil
+import pytest
+
+from gridlink import RunHandle
+from gridlink.apps.archive.archiver import archive
+from gridlink.apps.archive.ranks import Ranks
+from gridlink.apps.consumer import Consumer
+from gridlink.status import RankStatus
+from tests.apps.test_archive import start_archiver
+from tests.apps.test_archive_drafts_of_other_histories import even_job
+from tests.apps.test_archive_files_moved_away import MEANS, to_tape
+from tests.apps.test_archive_formats import opened
+from tests.apps.test_archive_histories import NO_LAND, NORTHERN, daily_job, means, put_daily, rewind
+from tests.apps.test_archive_jobs import copy_of
+from tests.apps.test_what_an_edit_inherits import TWO_RANKS
+from tests.harness import cli, results, wait_until
+
+
+def freeze_at_a_sync(part, count, format):
+    """The `count`th of a file whose path has that `part`."""
+    sync, seen = os.fsync, []
+
+    def freezing(descriptor):
+        sync(descriptor)
+        if part in str(Path(f"/proc/self/fd/{descriptor}").readlink()):
+            seen.append(descriptor)
+            if len(seen) == count:
+                os.kill(os.getpid(), signal.SIGSTOP)
+
+    os.fsync = freezing
+    handle = RunHandle(os.environ["GRIDLINK_RUN"])
+    archive(Consumer(handle, "archiver"), handle.path / "archive", True, format=format)
+
+
+def frozen(run, *when):
+    with run.join("ocean", grid=NORTHERN) as ocean:
+        put_daily(ocean, range(6))
+    first = run.spawn(freeze_at_a_sync, *when)
+    wait_until(lambda: psutil.Process(first.pid).status() == psutil.STATUS_STOPPED)
+    return first
+
+
+def test_a_rank_that_wakes_cuts_no_day_out_of_a_store(start_run):
+    first, zarr = frozen(run := start_run(MEANS), "zarr/x/.", 3, "zarr"), ("--format", "zarr")
+    start_archiver(run, *zarr).result()
+    first.resume()
+    assert first.wait() == 1
+    run.down()
+    daily_job(run, [6, 7], *zarr).result()
+    assert opened(run.dir / "archive/sea.zarr").x.max(["lat", "lon"]).values.tolist() == [*range(8)]
+
+
+def test_nor_does_it_write_old_totals_over_the_months(start_run):
+    first = frozen(run := start_run(MEANS), ".digests", 3, "netcdf3")
+    start_archiver(run, "--monthly").result()
+    first.resume(), first.wait(), run.down()
+    daily_job(run, range(6, 31), "--monthly").result()
+    assert means(run.dir / "archive/monthly") == [15]
+
+
+def test_one_that_stays_frozen_holds_up_no_rewind(start_run):
+    first = frozen(run := start_run(MEANS), ".small", 6, "netcdf4")
+    run.down()
+    rewind(run, "4d")
+    daily_job(run, [4, 5], value=100).result()
+    first.resume(), first.wait()
+    assert means(run.dir / "archive") == [0, 1, 2, 3, 104, 105]
+
+
+def test_a_close_from_before_the_producer_went_on_ends_no_other_rank(start_run):
+    run = start_run(f'timeouts.stalled = "20s"{TWO_RANKS}')
+
+    def put(days):
+        with run.join("ocean", grid=NO_LAND) as ocean:
+            put_daily(ocean, days)
+
+    put([0, 1])
+    results([start_archiver(run, rank=rank) for rank in range(2)])
+    put([2, 3])
+    alone = start_archiver(run)
+    assert alone.wait() == 1
+    assert "waits for archiver rank 1" in alone.output
+    results([start_archiver(run, rank=rank) for rank in range(2)])
+    assert means(run.dir / "archive") == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("is_noted", [True, False], ids=["", "as 0.6.0 left it"])
+def test_a_copy_gets_the_archive_only_once_its_original_is_gone(start_run, tmp_path, is_noted):
+    run, options = start_run(MEANS, up=False), ("--out", out := tmp_path / "out")
+    daily_job(run, [0, 1], *options).result()
+    copy = copy_of(start_run, run, MEANS)
+    copy.dir = copy.dir.rename(run.dir.with_name("member"))
+    copy.folder = type(run.folder)(copy.dir)
+    for note in () if is_noted else out.glob(".gridlink/*/*.home"):
+        note.unlink()
+    assert f"the one in {run.dir}" in daily_job(copy, [2], *options, value=100).output
+    assert means(out) == [0, 1]
+    shutil.rmtree(run.dir)
+    daily_job(copy, [3], *options, value=100).result()
+    assert means(out) == [0, 1, 102, 103]
+
+
+def test_a_branch_is_refused_though_all_finished_files_are_on_tape(start_run, tmp_path):
+    run = even_job(start_run(TWO_RANKS), range(3), out := tmp_path / "out")
+    branch = start_run(TWO_RANKS, up=False)
+    assert cli("branch", branch.dir, "--dir", run.dir).returncode == 0
+    to_tape(out)
+    with branch.up().join("ocean", grid=NO_LAND) as ocean:
+        put_daily(ocean, [2, 3], 100)
+    ranks = [start_archiver(branch, "--out", out, rank=rank) for rank in range(2)]
+    assert [rank.wait() for rank in ranks] == [1, 1]
+    even_job(run.up(), [3], out)
+    assert means(out) == [3]
+
+
+def test_a_frozen_rank_keeps_its_sign_until_its_successor_has_joined(start_run):
+    run = start_run(f'timeouts.lost = "1h"{TWO_RANKS}')
+    with run.join("ocean", grid=NO_LAND):
+        old, folder = start_archiver(run, rank=1), run.dir / "archive/.gridlink/positions"
+        wait_until(lambda: any(folder.glob("*-0.archiver.1")))
+        old.pause()
+        Ranks(Consumer(RunHandle(run.dir), "archiver", 1), folder)
+        other = Ranks(Consumer(RunHandle(run.dir), "archiver", 0), folder)
+        listed = [RankStatus(component="archiver", rank=1, state="running", pid=old.pid)]
+        assert other._elsewhere(listed) == other._elsewhere(listed) == []

@@ -1,0 +1,207 @@
+"""No abandoned value stays in place, and a month's mean is that of its days as they now are."""
+
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray
+
+from gridlink.wire.folder import RunFolder
+from tests.apps.ocean import DAY
+from tests.apps.test_archive import start_archiver
+from tests.apps.test_archive_drafts_of_other_histories import compress_with_loss, restore
+from tests.apps.test_archive_files_moved_away import MEANS, to_tape
+from tests.apps.test_archive_formats import opened
+from tests.apps.test_archive_histories import NO_LAND, NORTHERN, daily_job, means, put_daily, rewind
+from tests.harness import gridlink_command, results, wait_until
+from tests.runs.test_edits import edit
+
+OCEAN = MEANS.partition("[components.archiver]")[0]
+MANY_CUTS = "storage.keep_checkpoints = 9"
+
+
+def at_cut(run, day):
+    with run.up().join("ocean", grid=NORTHERN) as ocean:
+        ocean.checkpoint(day * DAY)
+    run.down()
+    return run
+
+
+def back_up(run, tmp_path):
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+
+
+@pytest.mark.parametrize("format", ["netcdf3", "zarr"])
+def test_months_are_made_again_after_a_backup_whose_totals_are_long_gone(
+    start_run, tmp_path, format
+):
+    run, out = start_run(MEANS, up=False), tmp_path / "out"
+    options = "--monthly", "--out", out, "--format", format
+
+    def months():
+        if format == "zarr":
+            stores = out.glob("monthly/sea.zarr")
+            return [x for each in stores for x in opened(each).x.mean(["lat", "lon"]).values]
+        return means(out / "monthly")
+
+    daily_job(run, range(28), *options).result()
+    back_up(run, tmp_path)
+    daily_job(run, range(28, 62), *options).result()
+    daily_job(restore(run, tmp_path), [28, 29], *options).result()
+    assert months() == []
+    daily_job(run, range(30, 60), *options, value=31).result()
+    assert months() == pytest.approx([16, 76])
+
+
+def test_but_not_from_files_that_were_changed(start_run, tmp_path):
+    run, out = start_run(MEANS, up=False), tmp_path / "out"
+    daily_job(run, range(29), "--monthly", "--out", out, value=0.25).result()
+    compress_with_loss(out)
+    for totals in out.glob(".gridlink/*/*.totals"):
+        totals.unlink()
+    assert "no mean for 1980-01" in daily_job(run, [29, 30], "--monthly", "--out", out).result()
+    assert means(out / "monthly") == []
+
+
+def test_a_month_comes_again_if_only_one_ranks_cells_differ(start_run, tmp_path):
+    def job(days, value=0):
+        ranks = [
+            start_archiver(run.up() if not k else run, "--monthly", "--out", out, rank=k)
+            for k in (0, 1)
+        ]
+        with run.join("ocean", grid=NO_LAND) as ocean:
+            put_daily(ocean, days, value)
+        results(ranks)
+        run.down()
+
+    out = tmp_path / "out"
+    run = start_run(MEANS.replace("r]\nranks = 1", "r]\nranks = 2"), up=False)
+    job(range(30)), back_up(run, tmp_path), job([30, 31])
+    restore(run, tmp_path), to_tape(out)
+    job([30, 31], np.repeat([0, 62], 3)[:, None])
+    assert means(out / "monthly") == pytest.approx([16])
+
+
+def test_the_totals_of_a_cut_outlast_an_edit_of_the_period(start_run):
+    run = start_run(text := MANY_CUTS + MEANS, up=False)
+
+    def job(days):
+        rank = start_archiver(run.up(), "--monthly")
+        with run.join("ocean", grid=NORTHERN) as ocean:
+            for day in days:
+                put_daily(ocean, [day])
+                ocean.put("surface", day * DAY + DAY // 2, {"x": np.full((6, 12), float(day))})
+        rank.result(), run.down()
+
+    daily_job(run, range(4), "--monthly").result()
+    at_cut(run, 4)
+    halved = text.replace('every = "1d"', 'every = "12h"')
+    edit(run, halved.replace('lag = "1d"', 'lag = "12h", every = "1d"'))
+    job(range(4, 17))
+    rewind(run, "2d"), to_tape(run.dir / "archive")
+    job(range(2, 31))
+    assert means(run.dir / "archive/monthly") == pytest.approx([15])
+
+
+def test_a_month_is_converted_to_the_units_of_its_last_day(start_run):
+    text = MEANS.replace('["x"]', '{ x = "K" }')
+    daily_job(run := start_run(text, up=False), range(10), "--monthly").result()
+    edit(at_cut(run, 10), text.replace("max_behind", 'fields.x.units = "degC", max_behind'))
+    daily_job(run, range(10, 31), "--monthly").result()
+    assert means(run.dir / "archive/monthly") == pytest.approx([15 - 273.15])
+
+
+def test_the_month_of_an_extensive_field_is_the_plain_mean_of_its_days(start_run):
+    run = start_run(MEANS.replace('["x"]', "{ x.extensive = true }"))
+    rank = start_archiver(run, "--monthly", "--grid", "3x2")
+    with run.join("ocean", grid=NO_LAND) as ocean:
+        for day in range(31):
+            if day % 2 == 0:
+                ocean.checkpoint(day * DAY)
+            frozen = (day >= 15) & (NO_LAND.index % 4 > 0)
+            ocean.put("surface", day * DAY, {"x": np.ma.masked_array(np.ones((6, 12)), frozen)})
+    rank.result()
+    month = xarray.load_dataset(run.dir / "archive/monthly/sea_1980-01.nc")
+    assert float(month.x.sum()) == pytest.approx((15 * 72 + 16 * 18) / 31)
+
+
+@pytest.mark.parametrize("format", ["netcdf4", "zarr"])
+def test_a_rewind_takes_back_the_files_of_an_input_that_is_then_renamed(start_run, format):
+    run, options = start_run(MEANS, up=False), ("--monthly", "--format", format)
+    daily_job(run, range(32), *options).result()
+    rewind(run, "30d")
+    daily_job(edit(run, MEANS.replace("inputs.sea", "inputs.top")), [30], *options).result()
+    out = run.dir / "archive"
+    assert len(opened(out / "sea.zarr").time if format == "zarr" else means(out)) == 30
+    assert not list(out.glob("monthly/sea*"))
+
+
+def test_an_archiver_that_was_added_and_edited_outlives_a_rewind_to_before_it(start_run):
+    ocean = MANY_CUTS + OCEAN
+    run = start_run(ocean)
+    with run.join("ocean", grid=NORTHERN) as link:
+        put_daily(link, [0, 1]), link.checkpoint(2 * DAY)
+    run.down()
+    daily_job(edit(run, MANY_CUTS + MEANS), [2, 3]).result()
+    both = MEANS.replace("max_behind", 'fields = { x = "x", y = "x" }, max_behind')
+    daily_job(edit(at_cut(run, 4), MANY_CUTS + both), [4, 5]).result()
+    rewind(run, "2d")
+    daily_job(run, [2, 3], value=100).result()
+    assert means(run.dir / "archive") == [102, 103]
+
+
+def test_a_backup_keeps_no_file_of_a_later_rewind_to_before_it(start_run, tmp_path):
+    run, options = start_run(MANY_CUTS + MEANS, up=False), ("--out", tmp_path / "out")
+    daily_job(run, range(4), *options).result()
+    back_up(run, tmp_path), rewind(run, "2d")
+    daily_job(run, range(2, 6), *options, value=100).result()
+    assert "has a gap" in daily_job(restore(run, tmp_path), [4], *options).result()
+    assert means(tmp_path / "out") == [0, 1, 4]
+
+
+@pytest.mark.parametrize("is_noted", [True, False], ids=["", "as 0.6.0 left it"])
+def test_entries_that_a_refreshed_backup_kept_repeat_no_rewind(start_run, is_noted):
+    daily_job(run := start_run(MEANS, up=False), range(4)).result()
+    entries = list(run.dir.glob("archive/.gridlink/sea.writers/*.0"))
+    rewind(run, "2d")
+    daily_job(run, range(2, 6)).result()
+    for entry in entries:
+        entry.touch()
+    for note in () if is_noted else run.dir.glob("archive/.gridlink/*/*.rewinds"):
+        note.unlink()
+    daily_job(run, [6]).result()
+    assert entries and means(run.dir / "archive") == [*range(7)]
+
+
+def test_a_restored_run_may_later_move_to_another_file_system(start_run, tmp_path):
+    run, options = start_run(MEANS, up=False), ("--out", tmp_path / "out")
+    daily_job(run, [0, 1], *options).result()
+    back_up(run, tmp_path)
+    daily_job(run, [2], *options).result()
+    daily_job(restore(run, tmp_path), range(2, 6), *options).result()
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        subprocess.run(["mv", run.dir, place], check=True)
+        run.dir = Path(place, run.dir.name)
+        run.folder = RunFolder(run.dir)
+        rewind(run, "4d")
+        daily_job(run, [4], *options, value=100).result()
+    assert means(tmp_path / "out") == [0, 1, 2, 3, 104]
+
+
+@pytest.mark.parametrize("attach", [4, 6, 8], ids=["within", "just after", "long after"])
+def test_a_guest_that_attaches_late_to_a_backup_keeps_no_abandoned_day(start_run, tmp_path, attach):
+    def job(first, attach, last, value=0):
+        with run.up().join("ocean", grid=NO_LAND) as ocean:
+            put_daily(ocean, range(first, attach), value)
+            guest = run.start(gridlink_command("archive", "--out", tmp_path / "out", "--lag", "1d"))
+            wait_until(lambda: any("get" in each.call for each in run.status().ranks))
+            put_daily(ocean, range(attach, last), value)
+        guest.result(), run.down()
+
+    run = start_run(OCEAN, up=False)
+    job(0, 0, 2), back_up(run, tmp_path), job(2, 2, 6, 900)
+    restore(run, tmp_path), job(2, attach, 10)
+    assert means(tmp_path / "out", "ocean_surface") == [0, 1, *range(attach, 10)]

@@ -1,0 +1,54 @@
+"""Open bugs of the archiver, recordings and the viewer."""
+
+import sys
+
+from tests.apps.test_archive_drafts_of_other_histories import restore
+from tests.apps.test_archive_files_moved_away import MEANS, to_tape
+from tests.apps.test_archive_follows_the_present_history import back_up
+from tests.apps.test_archive_histories import DAILY, SEA, daily_job, means, rewind
+from tests.apps.test_viewer_is_truthful import AIR, VIEWER
+from tests.harness import gridlink_command, wait_until
+from tests.known_issues.verdict import open_bug, promised
+
+TWO_DAYS = """
+import gridlink
+from tests.apps.test_viewer_is_truthful import GRID, put
+with gridlink.join("air", grid=GRID) as link:
+    day = link.restart_time // 86400
+    put(link, day), put(link, day + 1), link.checkpoint((day + 2) * 86400)
+"""
+
+
+@open_bug("lab-11-a-staying-viewer-bars-the-next-job")
+def test_the_next_job_starts_while_the_run_files_viewer_stays(start_run):
+    text = AIR.replace("ranks = 1", f'ranks = 1\ncommand = "{sys.executable} air.py"')
+    run = start_run(f'{text}{VIEWER}command = "gridlink view --stay --grid 12x6"', up=False)
+    (run.path / "air.py").write_text(TWO_DAYS)
+
+    def job():
+        started = run.start(gridlink_command("run", run.file, "--dir", run.dir))
+        wait_until(lambda: "viewer stays" in started.output or not started.alive)
+        return started
+
+    assert job().alive
+    promised("Another `gridlink run`" not in (said := job().output), said)
+
+
+@open_bug("archive-09-files-of-a-renamed-input")
+def test_a_rewind_takes_back_the_files_in_a_folder_that_the_archiver_leaves(start_run, tmp_path):
+    run = start_run(DAILY.format(ranks=1, archiver=SEA), up=False)
+    daily_job(run, range(4)).result()
+    rewind(run, "2d")
+    daily_job(run, [2, 3], "--out", tmp_path / "new", value=100).result()
+    promised((left := means(run.dir / "archive")) == [0, 1], left)
+
+
+@open_bug("parts9-04-no-totals-at-a-new-cut")
+def test_a_month_has_a_mean_though_its_totals_and_its_files_are_gone(start_run, tmp_path):
+    run, options = start_run(MEANS, up=False), ("--monthly", "--out", out := tmp_path / "out")
+    daily_job(run, range(3), *options).result()
+    back_up(run, tmp_path)
+    daily_job(run, range(3, 25), *options).result()
+    to_tape(out)
+    said = daily_job(restore(run, tmp_path), range(3, 31), *options, value=100).result()
+    promised(means(out / "monthly"), said)
