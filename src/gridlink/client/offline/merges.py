@@ -3,6 +3,7 @@
 Each is a track of its own, so that it too can be replayed on other cells.
 """
 
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -12,8 +13,9 @@ from msgspec.structs import replace
 from gridlink.client.frame import Frame
 from gridlink.client.offline.playback import Playback
 from gridlink.client.offline.recording import read_label
-from gridlink.client.offline.recording_file import Track
+from gridlink.client.offline.recording_file import Track, coverages
 from gridlink.config.coupling import Coupling, MergedCoupling
+from gridlink.errors import ConfigError, EndOfStream
 from gridlink.grids.arrays import Floats
 from gridlink.plan.coverage import plain
 from gridlink.plan.registration import LocalCells
@@ -43,16 +45,24 @@ class MergedPlayback(Playback):
         return self._parts[part].frame(t).fraction(field)
 
 
-def record_coverage(root: Path, coupling: Coupling, share: LocalCells, coverage: Floats) -> None:
-    track = Track.create(root, _of_coverage(coupling), share)
-    t = read_label(root).begin
+def record_coverage(
+    root: Path, coupling: Coupling, share: LocalCells, coverage: Floats, since: int
+) -> None:
+    """Each job has its own, since the producer's mask may have changed."""
+    named = replace(plain(coupling), name=f"{coupling.name}+coverage@{since}")
+    track, t = Track.create(root, named, share), read_label(root).begin
     track.write(Frame(t, (t, t), {"x": np.ma.MaskedArray(coverage)}, lambda _: coverage))
 
 
-def recorded_coverage(root: Path, coupling: Coupling, share: LocalCells) -> Floats:
-    playback = Playback(root, _of_coverage(coupling), share, 0)
-    return playback.frame(read_label(root).begin).fraction("x")
+def recorded_coverage(root: Path, coupling: Coupling, share: LocalCells, time: int) -> Floats:
+    """That of the job which made the read at this time."""
 
+    def stored(name: str) -> Floats:
+        playback = Playback(root, replace(plain(coupling), name=name), share, 0)
+        return playback.frame(read_label(root).begin).fraction("x")
 
-def _of_coverage(coupling: Coupling) -> Coupling:
-    return replace(plain(coupling), name=f"{coupling.name}+coverage")
+    found = sorted(coverages(root, coupling.name).items())
+    for folder in reversed([folder for since, folder in found[1:] if since <= time]):
+        with suppress(ConfigError, EndOfStream):  # Only other ranks were started again then.
+            return stored(folder.name)
+    return stored(found[0][1].name if found else f"{coupling.name}+coverage")

@@ -1,6 +1,7 @@
 """A recording's label: whose frames it holds, and which runs and edits it may go on with."""
 
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -10,7 +11,7 @@ import xxhash
 from msgspec.structs import replace
 
 from gridlink.client.getting.budgets import budgeted
-from gridlink.config.coupling import couplings, gets_of
+from gridlink.config.coupling import Coupling, couplings, gets_of
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
@@ -23,6 +24,14 @@ BY_UMASK = 0o666
 """A recording holds no secret, and somebody else may be the one to replay it."""
 
 
+class Era(msgspec.Struct, frozen=True):
+    """The run before an edit that changed the times of some input's puts."""
+
+    run: RunSpec
+    until: dict[str, int]
+    """For each such input, the first read that was not made under it."""
+
+
 class Label(msgspec.Struct, frozen=True, kw_only=True):
     format: int
     component: str
@@ -31,6 +40,8 @@ class Label(msgspec.Struct, frozen=True, kw_only=True):
     run: RunSpec
     digest: str = ""
     """Of `run` as it is written. The first release wrote none."""
+    eras: tuple[Era, ...] = ()
+    eras_digest: str = ""
 
     @property
     def begin(self) -> int:
@@ -40,10 +51,11 @@ class Label(msgspec.Struct, frozen=True, kw_only=True):
 
 class _Written(msgspec.Struct):
     run: msgspec.Raw
+    eras: msgspec.Raw = msgspec.Raw(b"[]")
 
 
 def damaged(file: Path) -> ConfigError:
-    return ConfigError(f"{file} is damaged. Copy or record it again.")
+    return ConfigError(f"{os.path.normpath(file)} is damaged. Copy or record it again.")
 
 
 def read_label(path: Path) -> Label:
@@ -56,8 +68,10 @@ def read_label(path: Path) -> Label:
         ) from None
     if not 1 <= label.format <= FORMAT:
         raise ConfigError(f"{path} is in format {label.format}. Use the release that wrote it.")
-    digest = xxhash.xxh3_64_hexdigest(bytes(msgspec.json.decode(content, type=_Written).run))
-    if label.digest not in ("", digest) or label.component not in label.run.components:
+    written = msgspec.json.decode(content, type=_Written)
+    parts = (written.run, label.digest), (written.eras, label.eras_digest)
+    is_sound = all(digest in ("", xxhash.xxh3_64_hexdigest(bytes(raw))) for raw, digest in parts)
+    if not is_sound or label.component not in label.run.components:
         raise damaged(path / "recording.json")
     return label
 
@@ -121,14 +135,26 @@ def _place(folder: RunFolder) -> str:
     return home.nonce if (home := folder.manifest().home) else ""
 
 
-def adopt(path: Path, run_id: str, run: RunSpec) -> None:
+def adopt(path: Path, run_id: str) -> None:
     """Once a rank has joined, and so knows which run it is in: runs may share a token."""
     _write_first(path / "run", run_id.encode())
     if (path / "run").read_bytes() != run_id.encode():
         raise _taken(path, "another run")
+
+
+def follow_edits(path: Path, run: RunSpec, end_of: Callable[[Coupling], int]) -> None:
+    """A replay follows the latest run file, as the model does, but reads keep their own times."""
     found = read_label(path)
-    if found.run != _public(run):  # A replay follows the latest run file, as the model does.
-        write_whole(path / "recording.json", _encoded(replace(found, run=run)), BY_UMASK)
+    if found.run == _public(run):
+        return
+    old, new = (gets_of(each.components, found.component) for each in (found.run, run))
+    until = {name: end_of(old[name]) for name in old if _times(old[name]) != _times(new[name])}
+    eras = found.eras + (Era(found.run, until),) * bool(until)
+    write_whole(path / "recording.json", _encoded(replace(found, run=run, eras=eras)), BY_UMASK)
+
+
+def _times(coupling: Coupling) -> list[object]:
+    return [(part.first, part.output.every) for part in coupling.each_part()]
 
 
 def _taken(path: Path, whose: str) -> ConfigError:
@@ -146,7 +172,8 @@ def _public(run: RunSpec) -> RunSpec:
 def _encoded(label: Label) -> bytes:
     run = _public(label.run)
     digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode(run))
-    return msgspec.json.encode(replace(label, run=run, digest=digest))
+    of_eras = xxhash.xxh3_64_hexdigest(msgspec.json.encode(label.eras))
+    return msgspec.json.encode(replace(label, run=run, digest=digest, eras_digest=of_eras))
 
 
 def _write_first(file: Path, content: bytes) -> None:

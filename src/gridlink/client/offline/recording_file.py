@@ -7,6 +7,7 @@
     INPUT/HASH.frames       that rank's frames. Each further GiB is in HASH.frames.N
     INPUT/HASH.sourceless   a bit for each of those cells, set if no producer cell reached it
     INPUT+counted/          with a budget of extremes, the shares of the cells that counted in it
+    INPUT+coverage@T/       the coverage for the reads from T on
     INPUT/sent              with a budget, what the producer sent
 
 Frames have a fixed size and lie in order of time, so a restarted rank writes the same bytes to the
@@ -29,8 +30,8 @@ from gridlink.client.frame import Frame
 from gridlink.client.getting.budgets import budgeted
 from gridlink.client.offline.recording import BY_UMASK, damaged, read_label
 from gridlink.config.coupling import Coupling, MergedCoupling
-from gridlink.config.times.periods import count_due
-from gridlink.errors import ConfigError
+from gridlink.config.times.periods import count_due, round_up
+from gridlink.errors import ConfigError, DataLost
 from gridlink.grids.arrays import Bools, Floats, Ints, locate
 from gridlink.grids.cells import Cells
 from gridlink.plan import codec
@@ -39,6 +40,7 @@ from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import LocalCells
 from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.exclusive import exclusively, unused
+from gridlink.util.fence import in_place
 
 PARTS = ("values", "mask", "fraction")
 _FILE_BYTES = 1 << 30
@@ -89,6 +91,17 @@ def of_counted(coupling: Coupling) -> Coupling | None:
     return msgspec.structs.replace(coupling, name=f"{coupling.name}+counted")
 
 
+def coverages(root: Path, name: str) -> dict[int, Path]:
+    """An input's, by the read from which each holds. A stored one may hold for all."""
+    found = {-1: root / f"{name}+coverage"} if (root / f"{name}+coverage").exists() else {}
+    return found | {int(p.name.rpartition("@")[2]): p for p in root.glob(f"{name}+coverage@*")}
+
+
+def end_of_frames(root: Path, coupling: Coupling) -> int:
+    """The time of the read after the last that any rank has recorded."""
+    return max((track.end() for track in Track.every(root, coupling)), default=0)
+
+
 def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) -> None:
     """Move the frames that the run's rewinds have abandoned to `rewound/`."""
     with exclusively(root / ".lock"):
@@ -106,8 +119,14 @@ def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) ->
                 files += Track.every(root, part)
             if counted := of_counted(coupling):
                 files += Track.every(root, counted)
+            first = coupling.first_abandoned(min(unheeded))
             for file in files:
-                file.cut_off(coupling.first_abandoned(min(unheeded)))
+                file.cut_off(first)
+            for part in coupling.each_part():
+                for since, folder in coverages(root, part.name).items():
+                    if since > first:
+                        make_folder(root / "rewound")
+                        folder.rename(unused(root / "rewound" / folder.name))
         write_whole(note, b"%d" % len(rewinds), BY_UMASK)
 
 
@@ -132,7 +151,8 @@ class RecordingFile:
                 for abandoned in self._abandoned(t, record):
                     abandoned.cut_off(t)
         number, offset = self._place(t)
-        with open(os.open(self._file(number), os.O_WRONLY | os.O_CREAT, BY_UMASK), "wb") as file:
+        path, flags = self._file(number), os.O_WRONLY | os.O_CREAT
+        with in_place(path), open(os.open(path, flags, BY_UMASK), "wb") as file:
             if not file.seek(0, os.SEEK_END):  # It may be new.
                 sync_folder(self.path.parent)
             file.seek(offset)
@@ -152,13 +172,19 @@ class RecordingFile:
             return None
         if checksum != self._checksum(t, content):
             return None
-        return np.frombuffer(content, self.layout).reshape(())
+        return np.ndarray((), self.layout, content)
 
     def reaches(self, t: int) -> bool:
         """Whether the files are long enough to hold the record at `t`."""
         number, offset = self._place(t)
         ends = ((k, length) for k, length in self._lengths().items() if length)
         return any(end >= (number, offset + self._size) for end in ends)
+
+    def end(self) -> int:
+        """The time of the first record that the files do not reach."""
+        lengths = self._lengths().items()
+        counts = (number * self._per_file + size // self._size for number, size in lengths if size)
+        return round_up(self._every, self._begin) + max(counts, default=0) * self._every
 
     def cut_off(self, t: int) -> None:
         """Move the records from `t` on to files in `rewound/`, at the same offsets."""
@@ -167,7 +193,11 @@ class RecordingFile:
             path, offset = self._file(number), first[1] if number == first[0] else 0
             if number >= first[0] and length > offset:
                 make_folder(folder)
-                with path.open("r+b") as file, unused(folder / path.name).open("wb") as rest:
+                with (
+                    in_place(path),
+                    path.open("r+b") as file,
+                    unused(folder / path.name).open("wb") as rest,
+                ):
                     file.seek(rest.seek(offset))
                     shutil.copyfileobj(file, rest)
                     rest.flush()
@@ -222,8 +252,8 @@ class Track(RecordingFile):
                 headers[file] = _read_cells(file)
         if any(header.grid != share.digest for header in headers.values()):
             raise ConfigError(
-                f'{root} has "{coupling.name}" on another grid or mask, and no replay could read '
-                "both. Record into another folder."
+                f'{os.path.normpath(root)} has "{coupling.name}" on another grid or mask, and no '
+                "replay could read both. Record into another folder."
             )
         write_whole(path.with_suffix(".cells"), content, BY_UMASK)
         track = cls(path, coupling, index)
@@ -354,7 +384,7 @@ class Sent(RecordingFile):
     def __init__(self, root: Path, coupling: Coupling) -> None:
         planes = [(name, "f8", (spec.levels or 1,)) for name, spec in budgeted(coupling).items()]
         super().__init__(root / coupling.name / "sent", coupling, np.dtype(sorted(planes)))
-        self._first = coupling.first
+        self._first, self._producer = coupling.first, coupling.producer
 
     def write(self, frame: Frame) -> None:
         if frame.time < self._first:  # An `initial` file sent just what was received.
@@ -365,8 +395,12 @@ class Sent(RecordingFile):
         self.store(frame.time, stored)
 
     def share(self, t: int, rank: int) -> dict[str, Floats]:
-        """NaN stands for what is damaged, or was never recorded."""
+        """NaN stands for what was never recorded."""
         stored = self.read(t) if rank == BUDGET_RANK else np.zeros((), self.layout)
+        if stored is None and self.reaches(t):
+            raise DataLost(
+                f"The budget at t={t} is damaged in {self.path}.", self._producer, time=t
+            )
         return {
             name: np.full(self.layout[name].shape, np.nan if stored is None else stored[name])
             for name in self.layout.names or ()

@@ -24,9 +24,17 @@ from gridlink.client.offline.merges import (
     recorded_coverage,
 )
 from gridlink.client.offline.playback import Playback
-from gridlink.client.offline.recording import adopt, read_label, sign, write_label
-from gridlink.client.offline.recording_file import CountedTrack, Sent, Track, of_counted, take_back
+from gridlink.client.offline.recording import adopt, follow_edits, read_label, sign, write_label
+from gridlink.client.offline.recording_file import (
+    CountedTrack,
+    Sent,
+    Track,
+    end_of_frames,
+    of_counted,
+    take_back,
+)
 from gridlink.client.out.arrays import OutArrays, OutForms
+from gridlink.client.presence import fence_for
 from gridlink.client.putting.labels import Labels
 from gridlink.config.coupling import Coupling, MergedCoupling, gets_of
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -68,22 +76,26 @@ class RecordingLink(Link):
         self._root, self._who, self._shares = root, who, own.grids
         self._files: dict[str, list[Track | Sent]] = {}
         self._tracks: dict[str, Track] = {}
+        self._began_at = self.restart_time
         self._noted: set[str] = set()
         """The inputs of which this life has recorded which cells have sources."""
         try:
+            self._fence = fence_for(self, root, ".passes")
+            self._write(self._fence.open)
             self._write(self._prepare)
         except BaseException as error:
             self.abort(error)
             raise
 
     def _prepare(self) -> None:
-        root, inputs = self._root, gets_of(self.run.components, self.component)
+        root, inputs = self._fence.root, gets_of(self.run.components, self.component)
         self._refuse_renamed_components(inputs)
-        adopt(root, self.run_id, self.run)
+        adopt(root, self.run_id)
         if self.rank == 0:
             sign(root, self.folder)
         if self.rewinds or (root / "history").exists():
             take_back(root, inputs.values(), self.rewinds)
+        follow_edits(root, self.run, partial(end_of_frames, root))
         for name, coupling in inputs.items():
             share = self._shares[coupling.input.grid]
             files: list[Track | Sent] = []
@@ -109,7 +121,8 @@ class RecordingLink(Link):
 
     def _coverage(self, input: str, coupling: Coupling) -> Floats:
         found, share = super()._coverage(input, coupling), self._shares[coupling.input.grid]
-        self._write(partial(record_coverage, self._root, coupling, share, found))
+        since = self._began_at if self.spec.checkpoint_every else self.closed_at(input)
+        self._write(partial(record_coverage, self._fence.root, coupling, share, found, since))
         return found
 
     def get(
@@ -137,7 +150,11 @@ class RecordingLink(Link):
 
     def _write(self, write: Callable[[], None], deadline: float = inf) -> None:
         with _writing(self._root, deadline):
-            when_there_is_room(write, self._root, self._who, self.explain, deadline)
+            try:
+                when_there_is_room(write, self._root, self._who, self.explain, deadline)
+            except FileNotFoundError:
+                self._fence.confirm()
+                raise
 
 
 @dataclass
@@ -170,10 +187,13 @@ class ReplayLink(Link):
         registration = register(self.spec)
         self.cell_shapes = {name: share.places.shape for name, share in registration.grids.items()}
         self.couplings, self._shares = gets_of(self.run.components, component), registration.grids
-        self._inputs = {}
-        for name, each in self.couplings.items():
-            kind: Any = MergedPlayback if isinstance(each, MergedCoupling) else Playback
-            self._inputs[name] = kind(root, each, self._shares[each.input.grid], self.rank)
+        self._inputs = {name: self._playback(root, each) for name, each in self.couplings.items()}
+        self._earlier = [
+            (name, until, self._playback(root, gets_of(era.run.components, component)[name]))
+            for era in reversed(label.eras)
+            for name, until in era.until.items()
+        ]
+        """For the reads from before each edit of an input's times, the latest first."""
         self._outputs = {
             name: _Sink(output.every, PieceWriter(output, registration))
             for name, output in self.spec.outputs.items()
@@ -182,6 +202,21 @@ class ReplayLink(Link):
         self._restart_time = self._began_at = int(os.environ.get(REPLAY_FROM, 0)) or self.run.begin
         self._next: dict[str, int] = {}
         self._closed, self._lock = False, threading.RLock()
+
+    def _playback(self, root: Path, coupling: Coupling) -> Playback:
+        share = self._shares[coupling.input.grid]
+        if isinstance(coupling, MergedCoupling):
+            return MergedPlayback(root, coupling, share, self.rank)
+        return Playback(root, coupling, share, self.rank)
+
+    def _before_edits(self, input: str, time: int) -> Playback | None:
+        found = None
+        for name, until, playback in self._earlier:
+            if name == input:
+                if time >= until:
+                    break
+                found = playback
+        return found
 
     def put(self, output: str, t: Any, fields: Any, wait: bool = True) -> Any:
         with self._step("put", output, t, self._outputs, "output") as (sink, time):
@@ -202,7 +237,8 @@ class ReplayLink(Link):
         deliver: Deliver = unchanged,
     ) -> Frame:
         with self._step("get", input, t, self._inputs, "input") as (playback, time):
-            coupling = self.couplings[input]
+            playback = self._before_edits(input, time) or playback
+            coupling = playback.coupling
             frame = keep(self._labels.named(playback.frame(time), coupling))
             if out is not None:
                 arrays = OutArrays(out, OutForms(coupling, self.cell_shapes, edited=True))
@@ -228,13 +264,16 @@ class ReplayLink(Link):
         return 0
 
     def due(self, name: str, t: Any) -> bool:
-        """It may begin before an edit, in whose run the reads of `initial` were over."""
-        if super().due(name, t):
+        """It may begin before an edit, in whose run the earlier reads were over."""
+        if ((is_due := super().due(name, t)) and not self._earlier) or name not in self._inputs:
+            return is_due
+        earlier = self._before_edits(name, time := model_time(self.run, t))
+        coupling = (playback := earlier or self._inputs[name]).coupling
+        if coupling.exists(time) if earlier else is_due:
             return True
-        coupling, time = self.couplings.get(name), model_time(self.run, t)
-        if not (coupling and coupling.input.initial):
-            return False
-        return self.run.begin <= time < coupling.first and time % coupling.input.every == 0
+        is_early = self.run.begin <= time < coupling.first and time % coupling.input.every == 0
+        # A stored label may lack the earlier run files.
+        return bool(is_early and (coupling.input.initial or playback.has(time)))
 
     def next_time(self, name: str) -> int:
         if name in self._next:
@@ -242,7 +281,7 @@ class ReplayLink(Link):
         time = round_up(self._every(name), self._restart_time)
         if name not in self.couplings:
             return time
-        first = self.couplings[name].first
+        first = (self._before_edits(name, time) or self._inputs[name]).coupling.first
         # A model that began at its first window has left the reads of `initial` unrecorded.
         return time if time >= first or self._inputs[name].has(time) else first
 
@@ -252,7 +291,8 @@ class ReplayLink(Link):
     def has_sources(self, input: str) -> bool | None:
         """As in the run. But a recording ends, whatever its cells hold."""
         found: bool = self._find(input, self._inputs, "input").has_sources
-        every, first = self.couplings[input].input.every, self.couplings[input].first
+        oldest = (self._before_edits(input, self._began_at) or self._inputs[input]).coupling
+        every, first = oldest.input.every, oldest.first
         return found if self._next.get(input, first) - every >= first else None
 
     def _leave(self) -> None:
@@ -268,7 +308,9 @@ class ReplayLink(Link):
         self._closed = True
 
     def _coverage(self, input: str, coupling: Coupling) -> Floats:
-        return recorded_coverage(self.folder.path, coupling, self._shares[coupling.input.grid])
+        share = self._shares[coupling.input.grid]
+        time = self._restart_time if self.spec.checkpoint_every else self.next_time(input)
+        return recorded_coverage(self.folder.path, coupling, share, time)
 
     def _every(self, name: str) -> Period:
         reads = {name: coupling.input for name, coupling in self.couplings.items()}
