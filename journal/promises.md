@@ -207,6 +207,5 @@ Of the 506,285 gets in the first five rows, 159,441 were between puts, 77,100 we
 
 - Under `recover = "alone"`, a reader without checkpoints may have read a put ahead that a power cut then takes. After `gridlink rewind`, it may not
   go back to read the new one.
-- An archiver's rank removes its sign before it joins. If its earlier life still counts as running, another rank may take it for one in another folder.
 - `gridlink check` accepts two models with `lag = every` and `max_behind = 1` both ways. If both put before they get, they raise `Deadlock`, whose first
   advice is to put before getting.

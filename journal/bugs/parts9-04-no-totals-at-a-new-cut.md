@@ -18,6 +18,7 @@ totals are replaced, so it writes no more bytes. The month has the bits of a run
 **Cost.** 24 bytes for each value and read, for about one checkpoint interval. Once copies gather, one rank asks for the cuts at each read.
 
 **Left.** No copy exists of a time that the archiver passed under 0.5.0, or while the run had no checkpoints, as it may with a stand-in's output.
-Keeping copies in every run without checkpoints was not thought worth that room.
+Keeping copies in every run without checkpoints was not thought worth that room. Such a month is now counted from its files, each checked against
+the digest of its read (archive/07). It is still **open** if those files were moved or changed too: tests/known_issues/test_archives_and_viewers.py.
 
 **Tests.** `tests/apps/test_archive_recounts_a_month.py`.

@@ -1,0 +1,15 @@
+# Small files crashed the archiver on a full disk
+
+`outside/07`
+
+**Found by** an independent tester (a model) of guards and outside software.
+
+**How it showed.** As archive/02, at half the sizes tried.
+
+**Cause.** As archive/02.
+
+**Fix.** See archive-02-full-disk-crashes.md.
+
+**Cost.** The run waits a few hundred KiB before the disk is quite full.
+
+**Test.** `test_compressing_waits_for_room` in tests/apps/test_archive_on_a_small_disk.py.
