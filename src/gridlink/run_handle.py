@@ -28,7 +28,8 @@ from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.launch import stop_note
-from gridlink.launch.supervision import staying
+from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.launch.supervision import notice, staying
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.upgrade.archive_drafts import StoredDrafts
 from gridlink.upgrade.grids import Reading, deferring_refusals, readings
@@ -49,6 +50,7 @@ class RunHandle:
 
     def __init__(self, folder: str | os.PathLike[str] | RunFolder) -> None:
         self._folder = folder if isinstance(folder, RunFolder) else RunFolder(folder)
+        self._stored_rewinds: tuple[object, tuple[int, ...]] = [], ()
 
     @property
     def path(self) -> Path:
@@ -68,6 +70,11 @@ class RunHandle:
         """What stopped the last job, if that failed."""
         note = stop_note.read(self._folder)
         return note.error or (note.failed and f"machine {note.failed} failed or was lost")
+
+    @property
+    def notice(self) -> str:
+        """Why `gridlink run` is ending its tasks just now, if for a failure or a rewind."""
+        return notice.read(self._folder)
 
     def raise_if_stopped(self) -> None:
         """Raises `RunStopped`, as a rank's call would."""
@@ -142,6 +149,15 @@ class RunHandle:
     def last_status(self) -> Status:
         """The status that was saved when the run stopped."""
         return admin.last_status(self._folder)
+
+    def stored_rewinds(self) -> tuple[int, ...]:
+        """A stopped run's, which `last_status` may lack. Empty if the folder has no records."""
+        store = self._folder.store_file
+        files = (file.stat() for file in sorted(self.path.glob(f"{store.name}*")))
+        version = [(each.st_ino, each.st_ctime_ns, each.st_size) for each in files]
+        if version and version != self._stored_rewinds[0]:
+            self._stored_rewinds = version, StoredRun(self._folder).view.run.rewinds
+        return self._stored_rewinds[1]
 
     def progress(self, timeout: float = 10) -> ProgressSummary:
         """How far each output has been put. It may be some seconds old, but is cheap."""

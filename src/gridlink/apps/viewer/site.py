@@ -3,7 +3,7 @@
 import math
 import secrets
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -55,6 +55,8 @@ class Site:
         self._edition = Edition([], history)
         self._asked = -math.inf
         self._closing = False
+        self._parting: Finding | None = None
+        """What has befallen the run, if that is why the viewer exits."""
         self.halt: Finding | None = None
         """Why the viewer makes no reads, while it makes none."""
 
@@ -68,12 +70,21 @@ class Site:
     def follow(self, rewinds: Sequence[int]) -> None:
         self._edition.follow(rewinds)
 
-    def close(self, await_ending: bool) -> None:
+    def close(self, notice: Callable[[], str], await_ending: bool) -> None:
         """Give any open page the time to learn why the viewer exits, and to show the last read."""
         if time.monotonic() > self._asked + 2 * _PAGE_TURN:
             return
         deadline = time.monotonic() + _LAST_LOOK
-        while await_ending and not self._watcher.latest().over and time.monotonic() < deadline:
+        while True:
+            seen, words = self._watcher.latest(), notice()
+            known = self._edition.rewinds
+            if known is not None and len(seen.rewinds) > known:
+                self.follow(seen.rewinds)
+                words = "The run was rewound, so its latest steps are abandoned."
+            if words:
+                self._parting = Finding("fault", words)
+            if words or seen.over or not await_ending or time.monotonic() > deadline:
+                break
             time.sleep(0.1)
         self._closing = True
         time.sleep(_PAGE_TURN)
@@ -112,7 +123,7 @@ class Site:
         elif headline is halt and found.severity == "fault":
             headline = Finding("fault", f"{halt.text} {found.text}")
         return {
-            "headline": headline,
+            "headline": self._parting or headline,
             "live": not (halt or seen.standstill),
             "closing": self._closing,
             "rewinds": edition.rewinds,

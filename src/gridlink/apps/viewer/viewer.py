@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 
-from gridlink import Grid
+from gridlink import Grid, RunHandle
 from gridlink.apps import guests
 from gridlink.apps.consumer import Consumer, Defaults, OnFrame, Read
 from gridlink.apps.monitor.overview import Finding
@@ -45,7 +45,7 @@ def view(
     handle, watcher = consumer.handle, Watcher(consumer.handle)
     site = Site(consumer.run.name, watcher, history)
     site.present(consumer, _grids(consumer, lambda _: iter([globe()]), rejoining=False))
-    with watcher.watching(), serving(site, port) as address, _closing(site):
+    with watcher.watching(), serving(site, port) as address, _closing(site, handle):
         write_whole(file := handle.path / f"{consumer.name}.url", f"{address}\n".encode())
         if stay and consumer.inputs is None:
             handle.declare_staying(consumer.name)
@@ -73,14 +73,18 @@ def view(
 
 
 @contextmanager
-def _closing(site: Site) -> Iterator[None]:
+def _closing(site: Site, handle: RunHandle) -> Iterator[None]:
     try:
         yield
     except KeyboardInterrupt:
         site.halt = Finding("slow", "The viewer was told to stop.")
         raise
     finally:
-        site.close(await_ending=site.halt is _ENDED)
+        try:
+            site.close(lambda: handle.notice, await_ending=site.halt is _ENDED)
+        except KeyboardInterrupt:  # Its supervisor has heard only now.
+            site.close(lambda: handle.notice, await_ending=False)
+            raise
 
 
 class _Reader:

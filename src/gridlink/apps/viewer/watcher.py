@@ -12,6 +12,7 @@ from gridlink import RunHandle
 from gridlink.apps.monitor.overview import Finding, Overview, delaying_causes, is_placed, overview
 from gridlink.apps.polling import ON_SCREEN, interval
 from gridlink.apps.viewer.events import changes, closed
+from gridlink.dates import time_label
 from gridlink.errors import GridlinkError, Timeout
 from gridlink.spec import RunSpec
 from gridlink.status import RankStatus, Status
@@ -130,9 +131,22 @@ class Watcher:
                 self._status = self._handle.last_status()
                 seen = _sighting(self._handle.spec(), self._status)
         ending = _FINISHED if seen.standstill == _FINISHED else _STOPPED
+        notice = self._handle.notice  # It goes only once the failure is noted.
         if failure := self._handle.failure:
             ending = Finding("fault", f"The run has failed: {failure.rstrip('.')}.")
+        elif notice:
+            ending = Finding("fault", notice)
+        if self._status and (later := self._rewinds_since(self._status, seen)):
+            cut = time_label(self._handle.spec(), min(later))
+            ending = Finding("slow", f"The run is back at {cut}, and has yet to go on from there.")
+            seen = replace(seen, rewinds=self._status.rewinds + later)
         return replace(seen, standstill=ending, over=True, old=True, held=[])
+
+    def _rewinds_since(self, last: Status, seen: Sighting) -> tuple[int, ...]:
+        rewinds = seen.rewinds
+        with suppress(GridlinkError, OSError):  # The records are being changed.
+            rewinds = self._handle.stored_rewinds()
+        return rewinds[len(last.rewinds) :]
 
 
 def _sighting(run: RunSpec, status: Status) -> Sighting:
