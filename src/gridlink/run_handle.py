@@ -12,6 +12,7 @@ from gridlink.client.join import as_archiver
 from gridlink.client.joining.mask_gate import note_masks
 from gridlink.client.joining.stored_grids import (
     carried_spec,
+    has_joined,
     joined_cells,
     kept_grids,
     may_remask,
@@ -196,6 +197,11 @@ class RunHandle:
     ) -> Mapping[str, Grid]:
         """The grids as `join` will take them, for a program that must know before it joins."""
         return kept_grids(self._folder, component, rank, grids)
+
+    def has_joined(self, component: str) -> bool:
+        """Whether all its ranks have, in this job or an earlier one."""
+        has_brokers = self._folder.cards() or self._folder.seeds(self._folder.manifest())
+        return bool(has_brokers) and has_joined(self._folder, component)
 
     def stored_grids(self, component: str) -> dict[str, set[str]]:
         """By name, the digests of the grids that it has joined with, and so must again."""

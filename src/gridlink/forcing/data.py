@@ -188,6 +188,11 @@ class ForcingData:
                     self._zeros[key][-1].sample(len(each))
         outputs = {one: spec.outputs[key] for key, each in series.items() for one in each.values()}
         last = _last_time(run, outputs, forcing)
+        for one, output in outputs.items():
+            first = max(one.span[0], run.begin) if one.span else run.begin
+            if first > run.begin and not handle.has_joined(component):
+                first = run.begin  # Or else only its join tells which steps are put already.
+            _refuse_uncovered(run, one, output, first, last)
         for found in dated if forcing.cycle else ():
             if isinstance(forcing.cycle, Years):
                 refuse_other_years(run, found[0].calendar, origin, last)
@@ -205,6 +210,12 @@ class ForcingData:
         self.last = last
         """The last time for which there is a put."""
         self._outputs, self._series, self._masked = spec.outputs, series, masked
+        self._run = run
+
+    def require_from(self, output: str, first: int) -> None:
+        """Raises ConfigError unless the files have all of the output's puts from that time on."""
+        for one in self._series[output].values():
+            _refuse_uncovered(self._run, one, self._outputs[output], first, self.last)
 
     def at(self, output: str, t: int) -> dict[str, "np.ma.MaskedArray[Any, Any]"]:
         """The fields to put."""
@@ -314,20 +325,23 @@ def _last_time(run: RunSpec, series: Mapping[Series, OutputSpec], forcing: Forci
         last = min((one.span[1] for one in series if one.span), default=None)
     if last is None:
         raise ConfigError("These files never run out. Give the last time to put with --until.")
-    for one, output in series.items():
-        own = min(last, output.boundary(run.end) - 1) if run.end else last
-        last_put = max(own - own % output.every, min(own, run.begin))
-        if one.span and not one.span[0] <= run.begin <= last_put <= one.span[1]:
-            has, needs = (
-                [time_label(run, t) for t in ts]
-                for ts in (one.span, (run.begin, max(last_put, run.begin)))
-            )
-            raise ConfigError(
-                f'"{one.variable}" covers {has[0]} to {has[1]}, but the run needs {needs[0]} to '
-                f"{needs[1]}. Give more files, change the run's `start`, or repeat a "
-                "climatology with --cycle 1y."
-            )
     return last
+
+
+def _refuse_uncovered(run: RunSpec, one: Series, output: OutputSpec, first: int, last: int) -> None:
+    """Of the puts from `first` to `last`."""
+    own = min(last, output.boundary(run.end) - 1) if run.end else last
+    last_put = max(own - own % output.every, min(own, run.begin))
+    is_all_put = first > max(last_put, run.begin)
+    if one.span and not (is_all_put or one.span[0] <= first <= last_put <= one.span[1]):
+        has, needs = (
+            [time_label(run, t) for t in ts] for ts in (one.span, (first, max(last_put, first)))
+        )
+        raise ConfigError(
+            f'"{one.variable}" covers {has[0]} to {has[1]}, but the run needs {needs[0]} to '
+            f"{needs[1]}. Give more files, change the run's `start`, or repeat a climatology with "
+            "--cycle 1y. If this job ends sooner, give its last put with --until."
+        )
 
 
 def _refuse_unforeseen(fields: Mapping[str, Any], masked: Bools | None, t: int) -> None:

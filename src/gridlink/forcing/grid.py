@@ -124,6 +124,8 @@ def _read(
                 outline.mask[cells] = exists
             else:
                 cells = None
+        if source is None and begun is not None and begun.is_whole:
+            outline.area = begun.model_area  # Those of the model that it replaces.
         grid = assemble(Grid, file, options, outline, _angle(file, options, outline, variables))
     return grid, cells
 

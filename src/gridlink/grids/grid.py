@@ -13,6 +13,7 @@ import xxhash
 from msgspec import UNSET, structs
 from numpy.typing import ArrayLike, NDArray
 
+from gridlink.config.spec import EARTH_RADIUS
 from gridlink.errors import ConfigError
 from gridlink.grids import boxes, edges, polygons
 from gridlink.grids.arguments import (
@@ -63,6 +64,8 @@ class Grid:
         self._centres = centres
         self._model_area = model_area
         self._angle = angle
+        self.radius = EARTH_RADIUS
+        """In metres: that by which a file's areas became steradians."""
         self.parallels = False
         """Whether polygons have circles of latitude as their northern and southern edges."""
         self.read_from: tuple[str, Mapping[str, Any]] | None = None
@@ -228,7 +231,7 @@ class Grid:
             angle=arrays.get("angle"),
         )
         grid._mapped, grid._mask_bits = mapped, np.frombuffer(header.mask_bits, np.uint8)
-        grid.digest, grid.parallels = header.digest, header.parallels
+        grid.digest, grid.parallels, grid.radius = header.digest, header.parallels, header.radius
         return grid
 
     def _mend(self, index: Ints | None) -> None:
@@ -255,20 +258,28 @@ class Grid:
             own, theirs = getattr(whole, name), getattr(stored, name)
             if own is None and theirs is None:
                 continue
+            is_stored = theirs is not None
+            own, theirs = _given_or_default(whole, name), _given_or_default(stored, name)
             if own is None or theirs is None or own.shape[1:] != theirs.shape[1:]:
                 return None
             at = slice(None) if self.is_rectilinear and name.startswith("l") else places
-            scale = {"model_area": theirs, "angle": _CELLS_IN_A_RADIAN}.get(name, 1)
+            scale: Any = {"model_area": theirs, "angle": _CELLS_IN_A_RADIAN}.get(name, 1)
             apart = (own[at] - theirs + 180) % 360 - 180 if name == "angle" else own[at] - theirs
             is_near = abs(apart) <= edges.ROUND_OFF * scale
             is_near |= np.isnan(own[at]) & np.isnan(theirs)
+            if is_stored == (getattr(whole, name) is None):  # One spells out the other's default.
+                is_near |= ~stored.mask if at is places else False
+                if not is_near.all():
+                    return None
             if self.held is None and not is_near.all():
                 return None
-            changed[name] = own.copy()
-            changed[name][at] = np.where(is_near, theirs, own[at])
+            if is_stored:
+                changed[name] = own.copy()
+                changed[name][at] = np.where(is_near, theirs, own[at])
         grid = copy(self)
         grid._lon, grid._lat, grid.digest = changed["lon"], changed["lat"], digest
-        grid._centres = self._centres and (changed["lon_centres"], changed["lat_centres"])
+        has_centres = "lon_centres" in changed
+        grid._centres = (changed["lon_centres"], changed["lat_centres"]) if has_centres else None
         grid._model_area, grid._angle = changed.get("model_area"), changed.get("angle")
         return grid
 
@@ -406,6 +417,15 @@ class Grid:
             values[self.held] = own
         values.flags.writeable = False
         return values.reshape(self.shape)
+
+
+def _given_or_default(cells: Cells, name: str) -> Floats | None:
+    if name == "model_area" and cells.model_area is None:
+        return cells.area()
+    if name.endswith("centres"):
+        both = cells.centre_lines() if cells.rectilinear else cells.centres()
+        return both[name.startswith("lat")]
+    return cast(Floats | None, getattr(cells, name))
 
 
 @replaceable

@@ -21,6 +21,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from gridlink.config.spec import EARTH_RADIUS
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.cells import Cells
 from gridlink.util.file_versions import Version, file_version
@@ -42,6 +43,7 @@ _one_thread = threading.Lock()
 
 class Whole(Protocol):
     parallels: bool
+    radius: float
 
     @property
     def digest(self) -> str: ...
@@ -65,6 +67,7 @@ class Header(msgspec.Struct, frozen=True):
     parallels: bool = False
     mask_bits: bytes = b""
     hashes: list[int] = []
+    radius: float = EARTH_RADIUS
 
 
 class Mapped:
@@ -164,7 +167,9 @@ def _write(place: Path, grid: Whole, sources: dict[bytes, Version]) -> None:
         shapes = {name: array.shape for name, array in arrays.items()}
         hashes = [_hash(arrays, block) for block in range(math.ceil(len(cells) / _BLOCK))]
         bits = np.packbits(cells.mask).tobytes()
-        header = Header(sources, shapes, cells.shape, grid.digest, grid.parallels, bits, hashes)
+        header = Header(
+            sources, shapes, cells.shape, grid.digest, grid.parallels, bits, hashes, grid.radius
+        )
     head = msgspec.msgpack.encode(header)
     draft = place.with_suffix(f".{os.uname().nodename}.draft")
     try:
