@@ -1,11 +1,16 @@
 """A total arrives once and whole, and a record whose dating has two readings is asked about."""
 
+import netCDF4
 import numpy as np
 import pytest
 
 from gridlink import ConfigError
+from gridlink.client.offline.stored_field import GridCheck, StoredField
+from gridlink.config.spec import FieldSpec
 from gridlink.forcing import Years
-from tests.bindings.forced import DAY, run_file
+from gridlink.grids.files.netcdf import open_file
+from tests.bindings.forced import DAY, run_file, saved
+from tests.bindings.netcdf_files import grid_of
 from tests.bindings.test_forcing_dates import opened, put
 from tests.bindings.test_forcing_times import MONTHS, uniform
 from tests.bindings.test_short_climatologies import days
@@ -157,3 +162,14 @@ def test_a_climatology_of_snapshots(tmp_path):
 def test_a_direction_goes_the_short_way_in_its_own_range(name, ends, quarters, tmp_path):
     files = [uniform(ends, [0, 1], attrs={"standard_name": name}, units="degree")]
     assert put(opened(files, tmp_path, run_file('{ x = "degree" }')), [0.25, 0.75]) == quarters
+
+
+@pytest.mark.parametrize(("mark", "remedy"), [("-999.f", "as a number"), (327.66, "Make it 32766")])
+def test_a_missing_value_that_would_mark_nothing_is_refused(mark, remedy, tmp_path):
+    data = uniform([1, 2], [0, 1])
+    data.x.encoding = {"dtype": "i2", "scale_factor": 0.01, "_FillValue": -32767}
+    (path,) = saved([data], tmp_path)
+    with netCDF4.Dataset(path, "a") as file:
+        file["x"].setncatts({"missing_value": mark})
+    with open_file(path) as file, pytest.raises(ConfigError, match=remedy):
+        StoredField(file, "x", FieldSpec(), GridCheck(grid_of(4)))

@@ -11,7 +11,7 @@ from msgspec import UNSET, Struct, UnsetType, field, structs
 from numpy.typing import ArrayLike
 
 from gridlink.config.coupling import Coupling
-from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec
+from gridlink.config.spec import EARTH_RADIUS, MAIN_GRID, SCALARS, ComponentSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Ints
 from gridlink.grids.cells import Cells
@@ -64,6 +64,8 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
     """While `strays` are planned: the cells that `plan.rivers.surroundings` has found."""
     repeats: Bools | None = None
     """For a budget: which of `cells` are copies of earlier cells, whichever rank has those."""
+    radius: float | UnsetType = UNSET
+    """The grid's, if it has one of its own and an input goes by the model's areas."""
 
     @cached_property
     def owned(self) -> Bools:
@@ -81,10 +83,20 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
         """For each row of a piece, its global index."""
         return self.cells.index[self.piece_places]
 
+    def among(self, owned: Cells) -> "LocalCells":
+        """With its `repeats` among these. A copy that nobody owns takes no other's place."""
+        return structs.replace(
+            self, repeats=np.isin(self.cells.index, owned.index[owned.repeats()])
+        )
+
+    def area_scale(self, areas: str) -> float:
+        """The square metres in which the model has a steradian, over those on Gridlink's sphere."""
+        return (self.radius / EARTH_RADIUS) ** 2 if self.radius and areas == "model" else 1
+
     def as_given(self) -> "LocalCells":
         """Without what `register` adds for the run file's outputs and budgets."""
         return structs.replace(
-            self, first=None, expected=None, mask_bits=b"", around=None, repeats=None
+            self, first=None, expected=None, mask_bits=b"", around=None, repeats=None, radius=UNSET
         )
 
     def all_unmasked(self) -> Ints:
@@ -135,6 +147,10 @@ def as_owned(shares: Sequence[LocalCells]) -> Cells:
     return Cells.merge([*unmasked, *own, *(share.cells for share in shares)])
 
 
+def owned_cells(shares: Sequence[LocalCells]) -> Cells:
+    return Cells.merge([share.cells.take(np.unique(share.piece_places)) for share in shares])
+
+
 def register(
     spec: ComponentSpec,
     grids: Mapping[str, Grid],
@@ -156,7 +172,12 @@ def register(
         if name in written:
             share = _as_source(share, grid)
         if any(read.grid == name and read.budget for read in spec.inputs.values()):
-            share = _with_repeats(share, grid)
+            is_alone = spec.ranks == 1
+            share = share.among(owned_cells([share])) if is_alone else _with_repeats(share, grid)
+        if grid.radius != EARTH_RADIUS and any(
+            read.grid == name and read.areas == "model" for read in spec.inputs.values()
+        ):
+            share = structs.replace(share, radius=grid.radius)
         shares[name] = share
     return Registration(shares)
 

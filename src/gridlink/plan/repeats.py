@@ -2,12 +2,9 @@
 
 from collections.abc import Iterable, Mapping
 
-import numpy as np
-from msgspec import structs
-
 from gridlink.config.coupling import Coupling
 from gridlink.plan.footprint import Footprint, expand
-from gridlink.plan.registration import Registration, as_owned
+from gridlink.plan.registration import Registration, owned_cells
 
 
 def closes_seam(coupling: Coupling) -> bool:
@@ -20,13 +17,10 @@ def may_hold_originals(
 ) -> list[str]:
     """The consumer's shards to ask for their cells, with this one. Most inputs need none."""
     grid = coupling.input.grid
-    always = closes_seam(coupling) and not rank.grids[grid].cells.rectilinear
-    always |= coupling.input.conserves
-    if not (always or coupling.input.budget):
+    has_seam = closes_seam(coupling) and not rank.grids[grid].cells.rectilinear
+    if not (has_seam or coupling.input.conserves or coupling.input.budget):
         return []
     patches = {name: each.grids[grid] for name, each in sorted(consumers.items()) if each.grids}
-    if not (always or any(patch.partial for patch in patches.values())):
-        return []
     own = expand(patches[shard].cover)
     return [name for name, patch in patches.items() if (expand(patch.cover) & own).any()]
 
@@ -34,13 +28,7 @@ def may_hold_originals(
 def with_repeats(
     grid: str, targets: Mapping[int, Registration], others: Iterable[Registration]
 ) -> dict[int, Registration]:
-    shares = [each.grids[grid] for each in (*targets.values(), *others)]
-    if not any(share.partial for share in shares):
-        return dict(targets)
-    around = as_owned(shares)
-    marked = {}
-    for rank, each in targets.items():
-        share = each.grids[grid]
-        repeats = around.repeats()[np.searchsorted(around.index, share.cells.index)]
-        marked[rank] = Registration({grid: structs.replace(share, repeats=repeats)})
-    return marked
+    owned = owned_cells([each.grids[grid] for each in (*targets.values(), *others)])
+    return {
+        rank: Registration({grid: each.grids[grid].among(owned)}) for rank, each in targets.items()
+    }

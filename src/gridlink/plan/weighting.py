@@ -20,7 +20,7 @@ from gridlink.regrid.nearest import closest
 from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.rows import Rows
 from gridlink.regrid.strays import spread_out, with_entries, with_strays
-from gridlink.regrid.weights import weights, whole_but_for_rounding
+from gridlink.regrid.weights import weights, whole_but_for_rounding, with_whole_copies
 
 _WHOLE = 5e-14
 """A cell whose covered share is this close to 1 is covered exactly."""
@@ -84,6 +84,8 @@ def weighting(
     else:
         by_source_area = field_group.extensive or moves_strays or in_model_areas
         rows = weights(method, source, target, copies=not by_source_area, rounding=rounding)
+        if field_group.extensive:
+            rows = with_whole_copies(rows, source, target)
         if method in CONSERVING:
             refuse_overlaps(source, rows.sources, f"{coupling.producer}'s grid")
             rounded = whole_but_for_rounding(rows, source, target) if rounding else rounded
@@ -106,7 +108,7 @@ def weighting(
     if field_group.extensive:
         ratios = _area_ratios(areas_file, rows, source, target)
         if field_group.per_area:
-            ratios /= target.area_by(read.areas)[rows.targets()]
+            ratios /= target.area_by(read.areas)[rows.targets()] * share.area_scale(read.areas)
     if field_group.filled and len(source):
         bare = np.flatnonzero((np.diff(rows.starts) == 0) & target.mask)
         nearest, degrees = closest(target.take(bare), source)

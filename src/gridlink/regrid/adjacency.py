@@ -43,7 +43,10 @@ class Vertices:
         return np.divmod(distinct((cell * self._cells + other)[chosen[cell] != other]), self._cells)
 
     def across_poles(self, chosen: Ints, centres: Floats) -> tuple[Ints, Ints]:
-        """Further pairs: of a cell at a grid's pole, and the one that lies most nearly opposite."""
+        """Further pairs: of a cell at a grid's pole, and the one that lies most nearly opposite.
+
+        A row of centres on the pole itself tells no slope. For those it is that cell's neighbours.
+        """
         from scipy.spatial import KDTree
 
         cell, corner = np.nonzero(self.counts[self._of_corner[chosen]] > _CROWDED)
@@ -51,11 +54,17 @@ class Vertices:
         vertex, cell = np.divmod(pairs, self._cells)
         pole, other = self._points[vertex], np.empty_like(cell)
         away = centres[chosen[cell]] - pole
+        is_on_it = dot(away, away) < np.radians(SINGLE_PRECISION) ** 2
+        corners = self._points.reshape(*self._of_corner.shape, 3)
         for each in distinct(vertex):
             ring, at = self._members[self._starts[each] : self._starts[each + 1]], vertex == each
             other[at] = ring[KDTree(centres[ring]).query(pole[at] - away[at])[1]]
-        is_across = dot(centres[other] - pole, away) < 0
-        return cell[is_across], other[is_across]
+            if (at := at & is_on_it).any():
+                mirrored = 2 * pole[at] - corners[chosen[cell[at]]].mean(axis=1)
+                other[at] = ring[KDTree(corners[ring].mean(axis=1)).query(mirrored)[1]]
+        is_across = (dot(centres[other] - pole, away) < 0) & ~is_on_it
+        each, beyond = self.neighbours(other[is_on_it])
+        return np.append(cell[is_across], cell[is_on_it][each]), np.append(other[is_across], beyond)
 
 
 def _touching(cells: Cells, each: int) -> tuple[Ints, Ints]:

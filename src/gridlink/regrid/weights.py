@@ -97,6 +97,22 @@ def whole_but_for_rounding(rows: Rows, source: Cells, target: Cells) -> Bools:
     return found
 
 
+def with_whole_copies(rows: Rows, source: Cells, target: Cells) -> Rows:
+    """A target that is itself a source takes just that, if only round-off says otherwise."""
+    row = rows.targets()
+    own = np.flatnonzero((abs(rows.weights - 1) < 1e-12) & (abs(rows.sums() - 1) < 1e-12)[row])
+    if source.shape != target.shape or source.lon.shape[1:] != target.lon.shape[1:]:
+        return rows
+    theirs = np.searchsorted(source.index, rows.sources[own])
+    corners = zip(source.corner_degrees(), target.corner_degrees(), strict=True)
+    own = own[np.all([one[theirs] == other[row[own]] for one, other in corners], axis=(0, 2))]
+    copied = np.isin(row, row[own])
+    kept = ~copied
+    kept[own] = True
+    starts = starts_of(np.bincount(row[kept], minlength=len(rows)))
+    return Rows(starts, rows.sources[kept], np.where(copied, 1, rows.weights)[kept])
+
+
 def _without_slivers(rows: Rows, source: Cells, target: Cells) -> tuple[Rows, Bools]:
     """A target that is itself a source takes that alone. Also says which rows it has so set.
 

@@ -37,7 +37,8 @@ class Target:
 
     def area(self, areas: str) -> Floats:
         """In m², for an input with that setting."""
-        return np.where(self.copies, 0, self.grid.cells().area_by(areas)) * EARTH_RADIUS**2
+        radius = self.grid.radius if areas == "model" else EARTH_RADIUS
+        return np.where(self.copies, 0, self.grid.cells().area_by(areas)) * radius**2
 
     @cached_property
     def is_sources(self) -> bool:

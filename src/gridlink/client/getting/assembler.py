@@ -144,7 +144,7 @@ class FieldGroupAssembler:
         cover, steps = self._finish.cover, self.field_group.arithmetic.steps
         spec = self.field_group.fields[name]
         if masks is None or not len(cover):
-            fraction = np.tile(cover, planes_of(spec))
+            fraction = cover[None].repeat(planes_of(spec), axis=0)
         else:
             numbers = blocks.mask_numbers(masks[0])[self.planes[name]]
             counts = np.frombuffer(masks[1]).reshape(-1, len(cover))

@@ -11,7 +11,7 @@ from gridlink.errors import ConfigError, GridlinkError
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
-from gridlink.plan.registration import Registration, as_owned
+from gridlink.plan.registration import Registration, as_owned, owned_cells
 from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, RankCarryover, load
 from gridlink.wire.folder import RunFolder
 
@@ -96,19 +96,20 @@ def stored_cells(folder: RunFolder, component: str) -> dict[str, Cells]:
     return _cells_of([codec.decode(old.registration, Registration) for old in olds])
 
 
-def joined_cells(folder: RunFolder, component: str) -> dict[str, Cells]:
+def joined_cells(folder: RunFolder, component: str, owned: bool = False) -> dict[str, Cells]:
     """Likewise, but only of joins since the last edit."""
     view = _view(folder)
-    return _cells_of(admin.registrations(folder, view, component))
+    return _cells_of(admin.registrations(folder, view, component), owned)
 
 
 def _view(folder: RunFolder) -> ClusterMetadata:
     return admin.browse(folder, max(20, folder.manifest().run.lost))
 
 
-def _cells_of(ranks: list[Registration]) -> dict[str, Cells]:
+def _cells_of(ranks: list[Registration], owned: bool = False) -> dict[str, Cells]:
     names = ranks[0].grids if ranks else ()
-    return {name: as_owned([rank.grids[name] for rank in ranks]) for name in names}
+    merged = owned_cells if owned else as_owned
+    return {name: merged([rank.grids[name] for rank in ranks]) for name in names}
 
 
 def carried_spec(folder: RunFolder, component: str) -> ComponentSpec | None:

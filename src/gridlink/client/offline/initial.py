@@ -8,7 +8,7 @@ import numpy as np
 
 from gridlink.client.frame import Budget, Frame, copy_of
 from gridlink.client.getting.budgets import budgeted, from_storage
-from gridlink.client.offline.initial_budgets import AllCells, LateBudgets, with_repeats
+from gridlink.client.offline.initial_budgets import AllCells, LateBudgets
 from gridlink.client.offline.initial_fill import filled
 from gridlink.config.coupling import Coupling
 from gridlink.config.times.periods import longest
@@ -47,7 +47,12 @@ def initial_frame(
     stored, described, records = {}, {}, {}
     for name, read in coupling.input.fields.items():
         with open_file(coupling.input.initial) as file:
-            theirs = name not in file and read.source in file and not read.conversion
+            theirs = name not in file and read.source in file
+            if theirs and read.conversion and not file.text(read.source, "units"):
+                raise file.error(
+                    f'"{read.source}" has no units, so they could be the producer\'s. Give it in '
+                    f'"{specs[name].units}", and say so.'
+                )
             variable = read.source if theirs else name
             stored[name] = StoredField(file, variable, specs[name], check)
             described[name] = any(file.text(variable, each) for each in _STATING_AXES)
@@ -83,10 +88,13 @@ def initial_frame(
     as_read = masked(values)
     fields = masked(filled(coupling, share, values, cache(uncovered), whole))
     fractions = {name: (~field.mask).astype(np.float64) for name, field in as_read.items()}
-    is_late = all_cells and share.partial and coupling.input.budget
+    has_repeats = share.partial or (share.repeats is not None and share.repeats.any())
+    is_late = all_cells and has_repeats and coupling.input.budget
 
     def integrate() -> dict[str, Budget]:
-        counted = with_repeats(share, whole_grid()) if is_late else share
+        counted = share
+        if all_cells and is_late:
+            counted = share.among(all_cells(coupling.input.grid, owned=True))
         return from_storage(coupling, budget_areas(coupling, counted), as_read, fractions)
 
     budgets = LateBudgets(budgeted(coupling), integrate) if is_late else integrate()

@@ -8,29 +8,22 @@ import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from functools import cache
-from typing import Any
-
-import numpy as np
-from msgspec.structs import replace
+from typing import Any, Protocol
 
 from gridlink.client.frame import Budget
 from gridlink.errors import PeerStalled, Timeout
 from gridlink.grids.cells import Cells
-from gridlink.plan.registration import LocalCells
 from gridlink.util import signals
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import STOPPED
 
-AllCells = Callable[[str], Cells]
-"""From a grid's name to the cells that any of the component's ranks has."""
+
+class AllCells(Protocol):
+    def __call__(self, grid: str, owned: bool = False) -> Cells:
+        """The cells of that grid that any of the component's ranks has, or else owns."""
 
 
-def with_repeats(share: LocalCells, all_cells: Cells) -> LocalCells:
-    places = np.searchsorted(all_cells.index, share.cells.index)
-    return replace(share, repeats=all_cells.repeats()[places])
-
-
-def cells_of_all_ranks(folder: RunFolder, component: str, grid: str) -> Cells:
+def cells_of_all_ranks(folder: RunFolder, component: str, grid: str, owned: bool = False) -> Cells:
     from gridlink.client.joining.stored_grids import joined_cells
 
     deadline = time.monotonic() + folder.manifest().run.stalled
@@ -38,7 +31,7 @@ def cells_of_all_ranks(folder: RunFolder, component: str, grid: str) -> Cells:
         if folder.stopped_file.exists():
             raise STOPPED.error()
         with suppress(Timeout):
-            if cells := joined_cells(folder, component):
+            if cells := joined_cells(folder, component, owned):
                 return cells[grid]
         signals.wait(time.sleep, 0.2)
     raise PeerStalled(f"This needs all of {component}'s ranks to have joined.", component)

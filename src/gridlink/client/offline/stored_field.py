@@ -20,7 +20,7 @@ from gridlink.config.units import same_units
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats
 from gridlink.grids.files.coordinates import Survey, bounds_of
-from gridlink.grids.files.missing import is_marked, is_out_of_range, with_its_sign
+from gridlink.grids.files.missing import is_marked, is_out_of_range, unheeded_mark, with_its_sign
 from gridlink.grids.files.netcdf import File, open_file
 from gridlink.grids.files.values import data_on
 
@@ -41,6 +41,10 @@ class StoredField:
         self.standard_name = file.text(variable, "standard_name") or spec.standard_name
         if problem := disagreement(spec, self.units, self.standard_name):
             raise file.error(f'"{variable}" {problem}. Convert the file, or correct the run file.')
+        if file.is_numeric(variable) and (
+            problem := unheeded_mark(file.dtype(variable), partial(file.attribute, variable))
+        ):
+            raise file.error(f'the gaps in "{variable}" would be taken for values: {problem}.')
         self.component = stated_component(file, variable, spec)
         self.step_type = file.text(variable, "GRIB_stepType")
         self.is_classes = _is_classes(file, variable)

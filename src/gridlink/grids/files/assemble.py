@@ -21,6 +21,8 @@ _FAR_OFF = 100
 
 
 class HasCells(Protocol):
+    radius: float
+
     def cells(self, index: Ints, /) -> Cells: ...
 
 
@@ -70,6 +72,9 @@ def assemble(
             "the areas that the options name are nowhere near the cells' sizes, in any unit. Check "
             "that area and area_file give cell areas, and not a fraction or a mask."
         )
+    radius = options.radius or outline.radius
+    if radius > 1 and grid.cells(np.flatnonzero(mask)[:1]).model_area is not None:
+        grid.radius = radius  # A mesh on the unit sphere is scaled by its model.
     return grid if unit == 1 else with_area(None if unit is None else area * unit)
 
 

@@ -1,5 +1,6 @@
 """Which stored values stand for no value, by the attribute conventions of netCDF and CF."""
 
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -17,6 +18,7 @@ _RANGE = ("valid_range", "valid_min", "valid_max")
 
 
 def as_numbers(value: Any) -> Floats:
+    """Empty if it has none."""
     try:
         return np.ravel(np.asarray([] if value is None else value, np.float64))
     except (TypeError, ValueError):
@@ -50,6 +52,25 @@ def is_marked(stored: NDArray[Any], attribute: Attribute) -> Bools:
     if np.isfinite([low, high]).all() and not ((low <= marks) & (marks <= high)).any():
         return np.array(False)
     return np.asarray(~np.isfinite(stored) | np.isin(stored, marks))
+
+
+def unheeded_mark(dtype: np.dtype[Any], attribute: Attribute) -> str:
+    """What is wrong with an attribute that is meant to mark values, but would not; or nothing."""
+    for key in ("_FillValue", "missing_value", *_RANGE):
+        if not as_numbers(value := attribute(key)).size and re.search(r"\d", str(value)):
+            return f'its {key} is the text "{value}". Write it as a number'
+    scale = np.append(as_numbers(attribute("scale_factor")), 1)[0]
+    offset = np.append(as_numbers(attribute("add_offset")), 0)[0]
+    if dtype.kind not in "iu" or not scale or (scale, offset) == (1, 0):
+        return ""
+    marks, fill = (as_numbers(attribute(key)) for key in ("missing_value", "_FillValue"))
+    least, most = -(2.0 ** (8 * dtype.itemsize - 1)), 2.0 ** (8 * dtype.itemsize)
+    for mark in marks:
+        packed = np.rint((mark - offset) / scale)
+        is_stored = mark.is_integer() and least <= mark < most
+        if not is_stored and least <= packed < most and packed not in (*marks, *fill):
+            return f"its missing_value {mark:g} is not packed as it is. Make it {packed:.0f}"
+    return ""
 
 
 def is_out_of_range(stored: NDArray[Any], attribute: Attribute) -> Bools:

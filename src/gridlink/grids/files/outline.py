@@ -26,6 +26,8 @@ class Outline:
     mask: Bools | None = None
     area: Floats | None = None
     """Steradians."""
+    radius: float = 0
+    """In metres, if the file states that of its areas."""
     inferred: bool = False
     """Whether the corners were worked out from the centres."""
     parallels: bool | None = None

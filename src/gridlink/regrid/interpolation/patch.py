@@ -28,6 +28,7 @@ _DETERMINED = 0.05
 """A fit with a smaller pivot has too few neighbours for some term, as at a coast or in a strait."""
 _DAMPING = 0.05
 """What such a fit pays for the square of each doubtful term. It keeps the weights small."""
+_COINCIDING = np.radians(edges.ROUND_OFF) ** 2
 _LOUDEST = 5
 """A row that could amplify noise more than this stays bilinear."""
 
@@ -46,7 +47,10 @@ def interpolate(source: Cells, target: Cells, blend: Rows) -> Rows:
         """For each cell a row for its own value, and then one for each term's coefficient."""
         own = used[batch]
         cell, other = np.hstack([vertices.neighbours(own), vertices.across_poles(own, centres)])
-        places = dot((centres[other] - centres[own][cell])[:, None], axes[batch][cell])
+        apart = centres[other] - centres[own][cell]
+        tells = dot(apart, apart) > _COINCIDING  # Not so a row on the pole.
+        cell, other = cell[tells], other[tells]
+        places = dot(apart[tells][:, None], axes[batch][cell])
         shares = _least_squares(cell, places, len(own))
         first, term = np.arange(len(own)) * (_TERMS + 1), np.arange(_TERMS + 1)[:, None]
         values = [np.ones(len(own)), *(-sums(cell, each, len(own)) for each in shares), *shares]
@@ -57,6 +61,9 @@ def interpolate(source: Cells, target: Cells, blend: Rows) -> Rows:
         )
 
     fits = vstack(in_batches(fit, len(used)), format="csr")
+    spokes = source.take(used).corners() - centres[used, None]
+    is_half = dot(spokes, spokes).min(axis=1) <= _COINCIDING  # As a cell whose centre is the pole.
+    farthest = _FARTHEST * (1 + is_half)
 
     def evaluate(batch: slice) -> "csr_array":
         starts = blend.starts[batch.start : batch.stop + 1]
@@ -64,7 +71,8 @@ def interpolate(source: Cells, target: Cells, blend: Rows) -> Rows:
         apart = np.repeat(points[batch], counts, axis=0) - centres[used[patch[entries]]]
         places = dot(apart[:, None], axes[patch[entries]])
         far = np.sqrt((places * places).sum(axis=1))
-        places *= (_FARTHEST / np.maximum(far, _FARTHEST))[:, None]
+        most = farthest[patch[entries]]
+        places *= (most / np.maximum(far, most))[:, None]
         is_rounding = (far < 1e-3) & (dot(apart, apart) <= np.radians(2 * edges.LAST_BIT) ** 2)
         places[is_rounding & np.repeat(counts == 1, counts)] = 0
         column = patch[entries, None] * (_TERMS + 1) + np.arange(_TERMS + 1)

@@ -31,4 +31,5 @@ def read(file: File, options: Options) -> Outline:
         # Meshes on the unit sphere also call their areas square metres.
         radius = options.radius or file.number(None, "sphere_radius", 0) or EARTH_RADIUS
         outline.area = per_cell(file, "areaCell", cells) / radius / radius
+        outline.radius = radius
     return outline

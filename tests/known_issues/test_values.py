@@ -1,0 +1,122 @@
+"""Open bugs of arrays, grids and forcing."""
+
+import io
+import struct
+
+import numpy as np
+import pytest
+import xarray
+
+from gridlink import Grid, GridlinkError, UsageError
+from gridlink.config.spec import FieldSpec
+from gridlink.grids.files.hdf5 import check_heaps
+from tests.bindings import test_stand_in_in_a_chain as chain
+from tests.bindings.forced import DAY, run_file
+from tests.bindings.netcdf_files import dataset, grid_of
+from tests.bindings.test_arrays_as_meant import run_of
+from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.plan.exchange import couple
+from tests.plan.test_single_precision import KINDS, read
+from tests.runs.test_values_of_methods import reduced_corners
+
+GRID = grid_of(4)
+
+
+def get_into(start_run, view):
+    """Of a field whose first cell is missing. Returns whether it is refused."""
+    run = run_of(start_run, '["t"]')
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        a.put("out", 0, {"t": np.ma.masked_equal(1.0 * GRID.index, 0)})
+        try:
+            b.get("in", 0, out={"t": view})
+        except UsageError:
+            return True
+    return False
+
+
+@open_bug("clients1/13")
+def test_a_get_into_a_slice_leaves_the_array_that_lent_its_mask_alone(start_run):
+    other = np.ma.array(np.zeros((2, 4)), mask=False)
+    view = np.ma.array(np.zeros((4, 6))[1:-1, 1:-1], mask=other.mask)
+    promised(get_into(start_run, view) or not other.mask.any(), other.mask)
+
+
+@open_bug("core8/04")
+def test_a_get_into_a_view_masks_a_parent_that_had_no_mask(start_run):
+    big = np.ma.zeros((4, 4))
+    promised(get_into(start_run, big[1:-1]) or big.count() == 15, big)
+
+
+@pytest.mark.parametrize("days", [[0, 1, 2, 2], [0, 0, 0, 0]], ids=["past the end", "never moves"])
+@open_bug("values5/06")
+def test_a_stale_xarray_record_is_refused(start_run, days):
+    with start_run(run_file(read="max_behind = 9")).join("files", grid=GRID) as link:
+        for n, day in enumerate(days):
+            date = np.datetime64("2030-01-01", "ns") + np.timedelta64(day, "D")
+            record = dataset(np.ones((2, 4))).assign_coords(time=date)
+            found = outcome(link.put, "out", n * DAY, record)
+    promised(isinstance(found, UsageError), found)
+
+
+@open_bug("clients9/03")
+def test_longitudes_with_no_units_that_look_like_a_count_are_held_to_the_cells(start_run):
+    grid = Grid.rectilinear(np.arange(9.5, 20), [0, 1, 2])
+    shifted = xarray.DataArray(np.ones(grid.shape), {"x": np.arange(10)}, ("y", "x"))
+    with run_of(start_run, '["t"]').join("a", grid=grid) as link:
+        found = outcome(link.put, "out", 0, {"t": shifted})
+    promised(isinstance(found, UsageError), found)
+
+
+@open_bug("single-precision-edges")
+def test_a_fine_grid_covers_just_all_of_its_copy_in_single_precision():
+    lon, lat = 280 + np.arange(11) / 1000, 40 + np.arange(3) / 1000
+    grids = (KINDS["polygons"](lon.astype(t), lat.astype(t), mask=None) for t in ("f8", "f4"))
+    _, fraction = read(couple(), *grids, np.ones(20))
+    promised(abs(fraction - 1).max() < 1e-6, fraction)
+
+
+@open_bug("single-precision-edges")
+def test_a_total_is_kept_at_a_rounded_rim():
+    source = KINDS["polygons"]([280, 280.1, 280.3], [0, 1], mask=None)
+    target = KINDS["boxes"](np.array([280, 280.3], "f4"), [-1, 2], mask=None)
+    found, _ = read(couple({"f": FieldSpec(extensive=True)}), source, target, np.ones(2))
+    promised(abs(found.sum() - 2) < 1e-12, found.sum())
+
+
+@open_bug("methods/03")
+def test_a_reduced_grid_may_have_a_rank_whose_rows_line_up(start_run):
+    run, (lon, lat) = run_of(start_run, '["t"]', 2), reduced_corners([8, 12, 20, 20, 20, 20])
+
+    def exchange():
+        for rank, cells in enumerate(np.split(np.arange(100), [40])):
+            own = Grid.polygons(lon[cells], lat[cells], cells=cells, shape=100)
+            with run.join("a", rank, grid=own, cells=cells) as a:
+                a.put("out", 0, {"t": np.ones(len(cells))})
+        with run.join("b", grid=GRID) as b:
+            return b.get("in", 0)
+
+    found = outcome(exchange)
+    assert not isinstance(found, GridlinkError) or "parallels=True" in str(found)
+    promised(not isinstance(found, GridlinkError), found)
+
+
+@open_bug("grid-files")
+def test_a_broken_heap_is_found_in_the_middle_of_a_large_file():
+    """HDF5 would walk it for ever."""
+    data = bytes(5 << 20) + b"GCOL\1\0\0\0" + struct.pack("<Q", 4096) + bytes(5 << 20)
+    try:
+        check_heaps(io.BytesIO(data), len(data))
+    except ValueError:
+        return
+    promised(False, "it is passed on to the library")
+
+
+@open_bug("clients20/11")
+def test_a_partners_next_segment_is_not_held_up_by_a_finished_stand_in(
+    start_run, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("GRIDLINK_RANK", "0")
+    text = chain.BOTH_WAYS.replace("max_behind = 20", "max_behind = 5")
+    chain.put_days(run := start_run(f'run.end = "4d"\ntimeouts.lost = "5s"\n{text}'), 0)
+    chain.stand_in_for(run, tmp_path, [0, 1, 2, 3])
+    promised((found := outcome(chain.put_days, run, 1, 3)) is None, found)
