@@ -11,15 +11,19 @@ export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 
 QUICK := tests/config tests/wire tests/plan/test_pieces.py tests/plan/test_schedule.py \
 	tests/runs/test_time.py tests/runs/test_stored_run.py tests/simulator/test_rules.py
+LOWEST := tests/config tests/wire/test_tls_*.py tests/plan/test_methods.py \
+	tests/bindings/test_arrays_without_memory.py tests/bindings/test_stand_in.py \
+	tests/bindings/test_totals_and_means.py tests/apps/test_archive_formats.py \
+	tests/apps/test_monitor.py tests/apps/test_status.py tests/runs/test_values_of_methods.py
 CRYPTOGRAPHY := 42 43 44 45 46 47 48 49 50 51
 BUILD_INPUTS := pyproject.toml setup.py $(shell find src -name '_*.c' -o -name '*.h')
 
-.PHONY: demo test known-issues quick lint bench chaos promises simulate fuzz model tls veros-jcm dist etcd system-packages clean
+.PHONY: demo test known-issues quick lint lowest bench chaos promises simulate fuzz model tls veros-jcm dist etcd system-packages clean
 
 demo: .venv/installed
 	$(BIN)/gridlink demo $(ARGS)
 
-test: etcd lint
+test: etcd lint lowest
 	$(BIN)/pytest -n $(JOBS) --maxprocesses 16 --dist worksteal -ra $(ARGS)
 
 # Those of these that are expected to fail show the open bugs.
@@ -55,6 +59,17 @@ fuzz: etcd .venv/installed-for-tests
 model:
 	.ci/install-packages rumur
 	$(PYTHON) -m protocol.check $(ARGS)
+
+# Some tests of each dependency, under the lowest releases that pyproject.toml allows.
+lowest: build/lowest/installed .venv/installed-for-tests
+	PYTHONPATH=$(CURDIR)/build/lowest XDG_CACHE_HOME=$(CURDIR)/build/lowest/cache \
+		$(BIN)/pytest -q -n $(JOBS) --maxprocesses 16 --dist worksteal $(LOWEST)
+
+build/lowest/installed: pyproject.toml | $(BIN)/pip
+	rm -rf $(@D)
+	$(BIN)/pip install --quiet --disable-pip-version-check --no-warn-conflicts --target $(@D) \
+		$$(sed -nE '/^dependencies/,/^]/s/^ *"([^>]+)>=([0-9.]+).*/\1==\2/p' $<)
+	@touch $@
 
 # The tests of TLS, under each major release of cryptography that pyproject.toml allows.
 tls: .venv/installed-for-tests
