@@ -54,4 +54,4 @@ would change a lent mask, where the code that stands refuses 138. But it also re
 its name, as in `np.ma.array(state[1], mask=missing[1])`, and `array[...]` was no longer a way forward. Those follow 0.4.0's manual, and mean `missing` to be
 filled. They differ from the wrong programs only in a variable's name, so no rule can serve both.
 
-**Since 0.6.0.** A get into a view does what `view[...] = field` does in numpy. That is documented, and no longer listed as a bug.
+**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py. No further rule was tried.

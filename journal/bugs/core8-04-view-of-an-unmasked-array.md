@@ -17,4 +17,4 @@ As a ground for refusal, the same search would stop a model that keeps `inner = 
 
 **Test.** An expected failure in tests/known_issues/test_masks.py.
 
-**Since 0.6.0.** A get into a view does what `view[...] = field` does in numpy. That is documented, and no longer listed as a bug.
+**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py. No further rule was tried.

@@ -24,4 +24,4 @@ another mask or none.
 Transposed masked values with `mask=land.T` are likewise like `big.T`. See `clients1/13`, and tests/known_issues/test_masks.py.
 Counting the mask's references does tell them from `big[1:-1]`, but not from right input; that trial is under `clients1/13` too.
 
-**Since 0.6.0.** A get into a view does what `view[...] = field` does in numpy. That is documented, and no longer listed as a bug.
+**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py. No further rule was tried.
