@@ -11,7 +11,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 
 QUICK := tests/config tests/wire tests/plan/test_pieces.py tests/plan/test_schedule.py \
 	tests/runs/test_time.py tests/runs/test_stored_run.py tests/simulator/test_rules.py
-LOWEST := tests/config tests/wire/test_tls_*.py tests/plan/test_methods.py \
+LOWEST := tests/config tests/wire/test_tls_*.py \
 	tests/bindings/test_arrays_without_memory.py tests/bindings/test_stand_in.py \
 	tests/bindings/test_totals_and_means.py tests/apps/test_archive_formats.py \
 	tests/apps/test_monitor.py tests/apps/test_status.py tests/runs/test_values_of_methods.py

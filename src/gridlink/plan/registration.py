@@ -172,7 +172,7 @@ def register(
         if name in written:
             share = _as_source(share, grid)
         if any(read.grid == name and read.budget for read in spec.inputs.values()):
-            is_alone = spec.ranks == 1
+            is_alone = spec.ranks == 1 and share.cells.is_whole
             share = share.among(owned_cells([share])) if is_alone else _with_repeats(share, grid)
         if grid.radius != EARTH_RADIUS and any(
             read.grid == name and read.areas == "model" for read in spec.inputs.values()
