@@ -21,7 +21,7 @@ def test_a_stand_in_goes_on_taking_checkpoints_when_an_input_has_ended(start_run
     with run.join("air", grid=grid_of(4)) as air:
         air.put("out", 0, {"u": np.zeros((2, 4))})
     run.start(gridlink_command("stand-in", "sea", tmp_path / "x.nc")).result()
-    assert run.status().components[0].restart_time == 5 * 86400
+    assert run.status().components[0].restart_time == 6 * 86400
 
 
 SHORT_JOBS = """

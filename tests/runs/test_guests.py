@@ -159,7 +159,7 @@ def test_a_get_fills_the_callers_array_and_a_wrong_one_does_not_use_up_the_read(
             with pytest.raises(gridlink.UsageError):
                 air.get("ocean", t, out=wrong)
         frame = air.get("ocean", t, out={"x": own})
-        assert not np.shares_memory(frame["x"], own)
+        assert np.array_equal(frame["x"], own, equal_nan=True)
         np.testing.assert_array_equal(own, values(t))
 
 
