@@ -13,6 +13,8 @@ mask.
 Fortran never see a frame, and make no copy.
 
 **Cost.** `get(out=)` in Python makes one copy of each field that it names.
+With `benchmarks.exchange --out` on 8 + 8 ranks, timed
+alternately, p50 was 28.9, 28.7 and 27.0 ms before, and 33.7, 28.5 and 30.0 ms after. A rank grew by 108 MB, from 87.
 
 **Test.** tests/runs/test_values_of_methods.py, `test_a_kept_frame_has_its_own_step_whatever_becomes_of_out`.
 
