@@ -5,7 +5,7 @@ import pytest
 import xarray
 
 from gridlink import Grid
-from gridlink.apps.archive.layout import EARTH_RADIUS
+from gridlink.geometry import EARTH_RADIUS
 from gridlink.launch import local
 from gridlink.launch.rewind import rewind
 from tests.apps.test_archive import start_archiver

@@ -20,7 +20,6 @@ from gridlink.apps.archive.coordinates import FILL, define_grid, define_levels, 
 from gridlink.apps.archive.series import Record
 from gridlink.apps.archive.target import Target
 from gridlink.errors import ConfigError
-from gridlink.geometry import EARTH_RADIUS
 from gridlink.spec import (
     Axis,
     Coupling,
@@ -195,12 +194,13 @@ def _define_measures(
         variable[:] = values.reshape(variable.shape)
         return variable.name
 
+    radius = target.radius(target.coupling.input.areas)
     area = define(
         "cell_area",
         target.area(target.coupling.input.areas),
         standard_name="cell_area",
         units="m2",
-        comment=f"On a sphere of radius {EARTH_RADIUS:.0f} m. 0 for a copy of another cell.",
+        comment=f"On a sphere of radius {radius:.0f} m. 0 for a copy of another cell.",
     )
     ties = ties | {"cell_measures": f"area: {area}"}  # CDO needs it on the angle too.
     if (angle := target.angle()) is None:

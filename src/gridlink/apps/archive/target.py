@@ -35,10 +35,12 @@ class Target:
             copies |= self.dried & structs.replace(cells, mask=cells.mask | self.dried).repeats()
         return copies
 
+    def radius(self, areas: str) -> float:
+        return self.grid.radius if areas == "model" else EARTH_RADIUS
+
     def area(self, areas: str) -> Floats:
         """In m², for an input with that setting."""
-        radius = self.grid.radius if areas == "model" else EARTH_RADIUS
-        return np.where(self.copies, 0, self.grid.cells().area_by(areas)) * radius**2
+        return np.where(self.copies, 0, self.grid.cells().area_by(areas)) * self.radius(areas) ** 2
 
     @cached_property
     def is_sources(self) -> bool:
