@@ -19,3 +19,7 @@ tests/cluster/test_seats_and_stops.py.
 **What failed.** That alone left three coordinators in 150 s, but checkpoints took 14 s, 36 s, and then for ever. Each swap was
 given up after 3 s, and begun again. A swap now has three times as long as the last one took, up to 20 s, and the script holds:
 `test_a_swap_that_slow_disks_have_outlasted_is_given_longer`.
+
+With `--crash` it still failed, with checkpoints of up to 28 s: each write was sent again every 0.2 s. A swap that has been given
+longer now waits up to 1.5 s between copies. Both forms then held, once each on a loaded host, with checkpoints of up to 12 s.
+Only the script shows this last part.

@@ -131,11 +131,13 @@ class Gateway:
         problems = [f"{endpoint.url}: no answer" for endpoint in self._endpoints]
         first, sent, due = self._favourite, 0, time.monotonic()
         deadline = due + timeout
+        # A caller that allows more has found the disks slow, and each copy of a write costs a sync.
+        hedge_after = min(max(HEDGE_AFTER, timeout - TIMEOUT), TIMEOUT / 2)
         while (now := time.monotonic()) < deadline and not self._closed:
             if now >= due:
                 turn = (first + sent) % count
                 threading.Thread(target=attempt, args=(turn,), daemon=True).start()
-                sent, due = sent + 1, now + HEDGE_AFTER
+                sent, due = sent + 1, now + hedge_after
             try:
                 index, outcome = outcomes.get(timeout=min(due, deadline) - now)
             except queue.Empty:
