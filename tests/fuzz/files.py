@@ -134,7 +134,7 @@ def _shards(folder):
     """Each shard's state, and the bytes of each of its blobs that can be read."""
     disk, found = FolderDisk(folder), {}
     for shard, files in disk.files().items():
-        storage = ShardStore(SimpleNamespace(), disk, MemoryBudget(0), shard, files)
+        storage = ShardStore(SimpleNamespace(now=float), disk, MemoryBudget(0), shard, files)
         if state := storage.load():
             found[shard], blobs = freeze(state)
             for blob in blobs:
