@@ -173,10 +173,16 @@ def test_an_archiver_whose_checkpoints_lead_by_months_leaves_the_run_its_cuts(st
         checkpoint_every = "1d"
         inputs.sea = {{ from = "ocean.out", every = "90d", reduce = "mean", lag = "1d" }}
     """
-    run = prepare(start_run, text, ocean=" [*days(link)]")
-    for end in 10, 20:
-        done = job(run, "--for", "10d")
-        assert done.returncode == 75 and f"to end at t={end * DAY} " in done.stderr, done.stderr
+    ocean = """
+        handle = gridlink.RunHandle(link.folder.path)
+        while max(each.restart_time for each in handle.status(60).components) < 90 * DAY:
+            time.sleep(0.1)
+        for day in days(link):
+            assert day < 3, f"the cuts are {[cut // DAY for cut in handle.cuts(60)]}"
+    """
+    assert (
+        "the cuts are [2, 3]" in job(prepare(start_run, text, ocean=ocean), "--restarts", 0).stderr
+    )
 
 
 def test_a_job_of_a_year_that_begins_in_mid_month_ends_at_a_cut(start_run):

@@ -5,6 +5,8 @@ import pytest
 import gridlink
 from gridlink.client import admin
 from gridlink.config.cuts import most_cuts
+from gridlink.launch.rewind import branch, rewind
+from gridlink.wire.folder import RunFolder
 from tests.harness import wait_until
 from tests.runs.stories import NORTH, SOUTH, Pending, cause, check, model, put, read, values
 
@@ -146,3 +148,60 @@ def test_no_rank_of_a_crashed_model_goes_on_without_a_rewind(story, mode):
     for rank, cells in (1, NORTH), (0, SOUTH), (1, NORTH):
         with pytest.raises(gridlink.ReplayMismatch, match="gridlink rewind"):
             run.link("ocean", rank, cells=cells)
+
+
+@pytest.fixture
+def detached_long_ago(story):
+    def prepare(**input):
+        run = run_of(story, "by hand", {"checkpoint_every": 10, "puts": True}, **input)
+        with run.link("ocean") as ocean, run.link("air") as air:
+            for t in 0, 10, 20:
+                step(ocean, t)
+                if air.due("ocean", t):
+                    air.get("ocean", t)
+                if t == 20:
+                    air.detach()
+                air.checkpoint(t + 10)
+            assert not admin.browse(run.folder, 60).components["air"].is_fed
+            put(ocean, *range(30, 200, 10))
+        run.down()
+        return run
+
+    return prepare
+
+
+@pytest.mark.parametrize("command", ["rewind", "branch"])
+@pytest.mark.parametrize("cut", [0, 20])
+def test_a_command_takes_back_a_detach_that_a_later_cut_has_passed(detached_long_ago, cut, command):
+    run = detached_long_ago()
+    if command == "rewind":
+        rewind(run.folder, cut)
+    else:
+        branch(run.folder, child := RunFolder(run.path / "child"), cut)
+        run.folder, run.dir = child, child.path
+    run.up().link("ocean").put("out", cut, {"x": values(3000)})
+    check(run.link("air").get("ocean", cut, timeout=60), 3000)
+
+
+def test_it_refuses_a_cut_whose_lagged_steps_went_with_the_detach(detached_long_ago):
+    with pytest.raises(gridlink.ConfigError, match="has since detached itself"):
+        rewind(detached_long_ago(lag=10).folder, 20)
+
+
+def test_a_put_that_was_read_ahead_keeps_no_detach_from_counting(story):
+    air = {"checkpoint_every": 10, "puts": True}
+    run = run_of(story, "together", air, every=5, between="linear")
+    ocean, air = run.link("ocean"), run.link("air")
+    step(ocean, 0, 10), air.get("ocean", 0), air.get("ocean", 5), air.detach(), air.checkpoint(10)
+    wait_until(lambda: air.restart_time == 10)
+    assert crash_and_rewind(run, ocean, air) == 10
+    assert not admin.browse(run.folder, 60).components["air"].is_fed
+
+
+def test_a_reader_that_left_without_the_cuts_checkpoint_stays_out_of_the_rewind(story):
+    run = run_of(story, "together", {"checkpoint_every": 10, "detach_on_close": True})
+    ocean = run.link("ocean")
+    with run.link("air") as air:
+        step(ocean, 0), put(ocean, 10), read(air, 0, 10)
+    assert crash_and_rewind(run, ocean) == 10
+    assert run.link("ocean").restart_time == 10

@@ -191,6 +191,9 @@ class Edit:
         if detaching and not same_ranks:
             last = max(detaching.values(), key=lambda each: each.last_read)
             detaching = dict.fromkeys(range(spec.ranks), last)
+        undone_by = old.undone_by if same_ranks else {}
+        if old.detached and old.undone_by and not same_ranks:
+            undone_by = dict.fromkeys(range(spec.ranks), max(old.undone_by.values()))
         return ComponentRecord(
             checkpoint=time,
             inherited=time,
@@ -199,6 +202,7 @@ class Edit:
             detached=old.detached,
             detached_ranks=self._stored_run.detached_ranks(name, spec.ranks),
             detaching=detaching,
+            undone_by=undone_by,
             has_left=old.has_left,
             ends_cuts=old.ends_cuts,
             timeless=old.timeless,
