@@ -21,7 +21,7 @@ copying and hold nobody. No model joins again before a rewind, since the closed 
 | --- | --- |
 | Keep every copy | Tried first. The scripts held, and storage had no bound |
 | At the bound, skip the newest copies, and pass over those times | No. The coordinator would have to know before each cut, and a job's end might be no cut |
-| Wait only after 64 more copies, as many as 0.6.0 kept | No. `plan` and the check for room never counted those |
+| Wait only after 64 more copies, as many as 0.6.0 kept | Only after a detach, as the manual had said, since `plan` does not count those. Without that, an older test's model waited for ever |
 | Learn from the supervisor that a model has ended | No. Models that are started by hand have none |
 | Let each shard that skipped a copy refuse models | Tried. Its test failed, since a model may join at another shard |
 | Leave a detach pending until the cut | No. A model that restarts alone would lose it |
@@ -35,3 +35,6 @@ nothing holds back makes it long.
 
 **Checked by** `protocol/pending.m`, `tests/runs/test_nothing_after_the_cut_is_final.py` and
 `tests/launch/test_rewinds_of_a_job.py`.
+
+**What failed.** Once a `"rewind"` model's `DataLost` led straight to a rewind, the loss of both holders ended the job: only
+`together` might rewind a lost shard. A tester's checker of clients' records showed that on a new seed. Now both may.

@@ -8,6 +8,7 @@ import gridlink
 from tests.harness import wait_until
 from tests.runs.mishaps import cut_power
 from tests.runs.stories import Pending, exchange, model, put, read
+from tests.runs.test_digest_comes_first import assert_refused_until_excused
 
 
 @pytest.mark.parametrize("call", ["put", "get"])
@@ -41,6 +42,7 @@ def test_a_second_power_cut_does_not_lower_the_bound_below_what_the_first_took(s
         with pytest.raises(gridlink.ReplayMismatch):
             run.up().link("ocean", broker="b1")
         run.down()
+        assert_refused_until_excused(run, "ocean")
     put(ocean := run.up().link("ocean", broker="b1"), 0)
     cut_power(run, [ocean])
     ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b2")

@@ -8,7 +8,7 @@ from gridlink.config.cuts import most_cuts
 from gridlink.launch.rewind import branch, rewind
 from gridlink.wire.folder import RunFolder
 from tests.harness import wait_until
-from tests.runs.stories import NORTH, SOUTH, Pending, cause, check, model, put, read, values
+from tests.runs.stories import NORTH, SOUTH, Pending, cause, check, model, pair, put, read, values
 
 MODES = {"together": {}, "replay": {"replay": "rewind"}}
 both_modes = pytest.mark.parametrize("mode", MODES)
@@ -205,3 +205,17 @@ def test_a_reader_that_left_without_the_cuts_checkpoint_stays_out_of_the_rewind(
         step(ocean, 0), put(ocean, 10), read(air, 0, 10)
     assert crash_and_rewind(run, ocean) == 10
     assert run.link("ocean").restart_time == 10
+
+
+def test_the_loss_of_both_holders_is_no_bar_to_the_rewind_of_an_inexact_model(story):
+    every = {"checkpoint_every": 10}
+    run = story(pair(every | MODES["replay"], every), brokers=5)
+    ocean, air = run.link("ocean", broker="b3"), run.link("air", broker="b1")
+    step(ocean, 0), read(air, 0), air.checkpoint(10), put(ocean, 10)
+    for name in (holders := run.holders("ocean")):
+        run.pause_broker(name)
+    run.kill_broker(*holders), run.up()
+    wait_until(lambda: admin.browse(run.folder, 60).placements["b3"].lost)
+    assert crash_and_rewind(run, ocean, air) == 10
+    run.link("ocean", broker="b3").put("out", 10, {"x": values(3000)})
+    check(run.link("air", broker="b1").get("ocean", 10), 3000)

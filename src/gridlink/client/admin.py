@@ -253,7 +253,7 @@ def rewind(
     before = browse(folder, timeout)
     if history not in (None, before.run.history):
         return before.run.rewinds[-1], before
-    if not before.spec.recovers_together:  # or else the new generation looks on the disks
+    if not before.spec.rewinds_by_itself:  # or else the new generation looks on the disks
         refuse_lost(before, [shard for shard, each in before.placements.items() if each.lost])
     gaps: set[Gap] = set()
     for shard in [shard for shard, p in before.placements.items() if p.complete and not p.lost]:
