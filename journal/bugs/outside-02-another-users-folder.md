@@ -17,6 +17,9 @@ system that maps owners, as NFS does for root, is recognised by the owner that a
 archives and recordings, the seals of disks and the keys in etcd are all named by it. Refusing every token of mode 644
 shut out copies in private folders, which nobody could have read; those are now just closed.
 
+The first version refused a tmpfs that was mounted as a data folder, since that is sticky: an empty mount is now taken.
+It also [kept a running job from stopping](guards21-02-a-link-kept-a-job-from-stopping.md), which narrowed the rule.
+
 **Cost.** Two `stat` calls for each entry of DIR when a command begins. A DIR with a colleague's files in it is refused.
 The folders above DIR are not checked, since a project's space is often another user's.
 

@@ -58,6 +58,31 @@ def test_a_rank_does_not_join_by_another_user_s_token(story):
         os.chown(run.folder.token_file, 0, 0)
 
 
+@as_root
+def test_the_owner_s_links_in_the_folder_bar_no_job(story, tmp_path):
+    run = story(pair())
+    (observations := tmp_path / "observations.nc").touch()
+    os.chown(observations, STRANGER, STRANGER)
+    (run.dir / "observations.nc").symlink_to(observations)
+    (run.dir / "loop").symlink_to("loop")
+    run.down()
+    exchange(run.up().link("ocean"), run.link("air"), 0)
+
+
+@as_root
+def test_a_job_is_saved_and_stopped_whoever_has_come_to_own_its_folder(story):
+    run = story(pair())
+    put(run.link("ocean"), 0)
+    for path in run.dir, run.folder.token_file:
+        os.chown(path, STRANGER, STRANGER)
+    try:
+        assert [cli(word, "--dir", run.dir).returncode for word in ("status", "down")] == [0, 0]
+    finally:
+        for path in run.dir, run.folder.token_file:
+            os.chown(path, 0, 0)
+    assert run.up().link("ocean").next_time("out") == 10
+
+
 def test_no_job_begins_with_a_token_that_others_can_read(story):
     run = story(pair())
     run.down()
@@ -69,9 +94,9 @@ def test_no_job_begins_with_a_token_that_others_can_read(story):
             assert "chmod 600" in cli("up", run.file, "--dir", copy).stderr
         finally:
             cli("down", "--dir", copy)
-    run.dir.chmod(0o700)
+    run.dir.chmod(0o700), run.folder.store_file.chmod(0o660)
     exchange(run.up().link("ocean"), run.link("air"), 0)
-    assert mode(run.folder.token_file) == 0o600
+    assert mode(run.folder.token_file) == mode(run.folder.store_file) == 0o600
 
 
 def test_a_folder_that_all_users_share_is_refused_and_keeps_its_mode(story, tmp_path):
@@ -101,7 +126,7 @@ def test_under_any_umask_and_behind_a_link_the_run_is_closed_to_others(story, tm
     assert [path for path in folders if mode(path) & 0o022] == []
 
 
-@pytest.mark.parametrize("kind", ["a pipe", "a link to an endless file", "a huge file"])
+@pytest.mark.parametrize("kind", ["a pipe", "a link to an endless file", "a huge file", "brackets"])
 def test_a_moved_run_resumes_whatever_its_neighbour_calls_a_manifest(story, tmp_path, kind):
     run = story(pair())
     run.down()
@@ -109,6 +134,8 @@ def test_a_moved_run_resumes_whatever_its_neighbour_calls_a_manifest(story, tmp_
     (file := moved.with_name("theirs") / "run.json").parent.mkdir()
     if kind == "a pipe":
         os.mkfifo(file)
+    elif kind == "brackets":
+        file.write_text('{"run":' + "[" * 100_000)
     elif kind == "a huge file":
         file.touch(), os.truncate(file, 1 << 40)
     else:

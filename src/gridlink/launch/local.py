@@ -91,7 +91,7 @@ def up(
 
 def revive(folder: RunFolder, names: Collection[str]) -> None:
     """Start those of them that crashed, unless the run was stopped. Does not wait for them."""
-    with locks.turn(folder) as turn:
+    with locks.turn_within_job(folder) as turn:
         if not folder.stopped_file.exists():
             _fork(folder, [name for name in names if locks.crashed(folder, name)], turn)
 
@@ -102,14 +102,14 @@ def down(folder: RunFolder) -> None:
     Raises `NotSaved` unless the coordinator, or else the disks, show two copies of every shard.
     """
     folder.manifest()
-    with locks.turn(folder):
+    with locks.turn_within_job(folder):
         _down(folder)
 
 
 def down_own_job(folder: RunFolder) -> None:
     """As `down`, for a supervisor. If a later job has begun, the brokers are left to that one."""
     folder.manifest()
-    with locks.turn(folder):
+    with locks.turn_within_job(folder):
         if not folder.resumed_file.exists():
             _down(folder)
         elif not stop_note.in_file(folder.resumed_file).saved:

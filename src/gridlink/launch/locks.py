@@ -48,6 +48,13 @@ def turn(folder: RunFolder) -> Iterator[int]:
     """Keep every other `up` and `down` of this folder waiting. Gives the lock's descriptor."""
     folder_name.require_usable(folder.path)
     folder.secure()
+    with turn_within_job(folder) as descriptor:
+        yield descriptor
+
+
+@contextmanager
+def turn_within_job(folder: RunFolder) -> Iterator[int]:
+    """As `turn`, but no state of the folder may keep a job from mending itself or stopping."""
     with outwaiting(open)(folder.path / "launch.lock", "ab", opener=_private) as file:
         outwaiting(_lock)(file, fcntl.F_OFD_SETLKW)
         _refuse_other_release(folder)

@@ -21,12 +21,8 @@ def require_own(path: Path) -> None:
     owners = {path.lstat().st_uid}
     with suppress(FileNotFoundError):
         owners.add(path.stat().st_uid)
-    for owner in owners - {os.geteuid(), 0}:
-        if owner != _owner_of_new_files(path if path.is_dir() else path.parent):
-            raise ConfigError(
-                f"{path} belongs to another user ({owner}), who could read or change the run. "
-                "Use a folder of your own, with only your own files in it."
-            )
+    for owner in owners:
+        _require_owner(path, owner, path if path.is_dir() else path.parent)
 
 
 def require_secret(file: Path) -> None:
@@ -41,7 +37,8 @@ def require_secret(file: Path) -> None:
 
 @outwaiting
 def secure_folder(path: Path, most: int, inner: Collection[str] | None = None) -> None:
-    """Make it if need be, with no more rights than `most`. All that it has must be this user's.
+    """Make it if need be, with no more rights than `most`. If others could write there, all
+    that it has must be this user's.
 
     The same goes for those of its folders that others can write: all, or those named in `inner`.
     """
@@ -55,20 +52,23 @@ def secure_folder(path: Path, most: int, inner: Collection[str] | None = None) -
     try:
         for entry in list(path.iterdir()):
             with suppress(FileNotFoundError):
-                require_own(entry)
-                is_inner = inner is None or entry.name in inner
-                if is_inner and entry.is_dir() and entry.stat().st_mode & 0o022:
-                    _secure_inner(entry)
+                found, is_inner = entry.lstat(), inner is None or entry.name in inner
+                if is_inner or mode & 0o022:
+                    _require_owner(entry, found.st_uid, path)
+                if is_inner and stat.S_ISDIR(found.st_mode) and found.st_mode & 0o022:
+                    secure_folder(entry, ONLY_OWNER_WRITES)
     except ConfigError:
         if excess:
             path.chmod(mode)  # The next look must not take it for one that was always closed.
         raise
 
 
-def _secure_inner(folder: Path) -> None:
-    """A link may lead to a folder that is rightly shared, such as a node's scratch disk."""
-    if not folder.is_symlink():
-        secure_folder(folder, ONLY_OWNER_WRITES)
+def _require_owner(path: Path, owner: int, folder: Path) -> None:
+    if owner not in (os.geteuid(), 0) and owner != _owner_of_new_files(folder):
+        raise ConfigError(
+            f"{path} belongs to another user ({owner}), who could read or change the run. "
+            "Use a folder of your own, with only your own files in it."
+        )
 
 
 def _take_rights(path: Path, mode: int, excess: int) -> None:

@@ -243,6 +243,9 @@ class RunFolder:
         self.secure()
         for secret in self.token_file, self.tls_file:
             require_secret(secret)
+        for records in self.path.glob(f"{self.store_file.name}*"):
+            with suppress(FileNotFoundError):  # A live store's log comes and goes.
+                records.chmod(records.stat().st_mode & 0o700)
         identity, nonce, stamping = self.identify(apart)
         if not self.token_file.exists():
             write_whole(self.token_file, (token or os.urandom(32).hex()).encode())
@@ -399,7 +402,8 @@ class RunFolder:
 
     def token(self) -> str:
         try:
-            require_own(self.token_file)
+            if os.geteuid() or self.token_file.stat().st_uid != self.path.stat().st_uid:
+                require_own(self.token_file)  # Root may watch or stop any user's run.
             token = self.token_file.read_text().strip()
         except (OSError, UnicodeDecodeError) as error:
             if isinstance(error, OSError) and is_outage(error):

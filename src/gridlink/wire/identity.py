@@ -78,7 +78,7 @@ def original_of(path: Path, home: Home, search: bool = False) -> Path | None:
             beside = sorted(parent.iterdir())
             places += [*beside, *(folder / places[0].name for folder in beside)]
     for place in places:
-        with suppress(OSError, ValueError, msgspec.DecodeError):
+        with suppress(OSError, ValueError, RecursionError, msgspec.DecodeError):
             theirs = _home_of(place)
             at_home = theirs.nonce == home.nonce and theirs.inode == place.stat().st_ino
             if at_home and not _same_folder(place, path):
