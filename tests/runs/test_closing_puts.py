@@ -224,3 +224,16 @@ def test_a_killed_reader_between_puts_may_go_on_after_its_last_get_but_no_later(
     with pytest.raises(gridlink.UsageError, match="would skip the read"):
         log.get("sea", 16)
     check(log.get("sea", 14), 0)
+
+
+def test_a_restarted_reader_may_take_a_checkpoint_before_its_first_get_between_puts(story):
+    text = LOGGED.replace("every = 2,", "every = 5,").replace(
+        "inputs.", "checkpoint_every = 2\ninputs."
+    )
+    run = story(text.replace("checkpoint_every = 40", "checkpoint_every = 2"))
+    with run.link("ocean") as ocean, run.link("log") as log:
+        ocean.put("out", 0, {"x": values(0)}), log.get("sea", 10), log.checkpoint(12)
+        ocean.put("out", 10, {"x": values(10)}), ocean.checkpoint(12)
+    assert cli("rewind", "--dir", run.dir).returncode == 0
+    (log := run.link("log")).checkpoint(14)
+    check(log.get("sea", 15), 0)

@@ -256,6 +256,14 @@ class CursorReporter:
             unread[rank] = known
         return unread
 
+    def bound_of_offers(self, rank: int) -> int:
+        """For `Delivery.unmade`. Under "keep-first", steps that are put anew are other steps."""
+        forgot = self.members[rank].cursors[self._coupling.name].forgot_offers
+        if not forgot or self._epoch.view.specs[self._coupling.producer].replay == "keep-first":
+            return 0
+        told = (time for shard, time in self.unmade.items() if self.needs.get(shard, {}).get(rank))
+        return 0 if (bound := min(told, default=m.ANY)) == m.ANY else bound
+
     def _first_unmade(self, rank: int) -> int:
         needed = (shard for shard, needs in self.needs.items() if needs.get(rank))
         return min((self.unmade.get(shard, 0) for shard in needed), default=m.ANY)

@@ -33,16 +33,24 @@ class ModelCursor(ReadCursor):
         first = coupling.first
         unbegun = m.Joined(0, {}, {coupling.name: (first, first, first)}, False, False)
         super().__init__(session, coupling, unbegun, served.word, None)
-        self._served, self.early = served, served.early
-        # A life that had a get's puts may have made it, and died before the holders heard.
-        unhad = served.offered - coupling.input.lag
-        self.offered = max(self.early, min(served.offered, first), coupling.first_needing(unhad))
+        self._served, self._gets, self.early = served, coupling, served.early
+        self.offered = self.early
+        self.heed_offers()
         self.finished = served.finished
         self._told: PendingCall[m.Okay] | None = None
 
+    def heed_offers(self) -> None:
+        """A life that had a get's puts may have made it, and died before the holders heard."""
+        coupling, offered = self._gets, self._served.offered
+        unhad = coupling.first_needing(offered - coupling.input.lag)
+        self.offered = max(self.offered, min(offered, coupling.first), unhad)
+
     @property
     def made_before(self) -> int:
-        return self._served.made_before if self.next is None else max(self.next, self.early)
+        if self.next is not None:
+            return max(self.next, self.early)
+        known = max(self.early, self._session.restart_time)
+        return max(self._served.made_before, self.coupling.round_up(known))
 
     @property
     def oldest_kept(self) -> int:
@@ -129,6 +137,7 @@ class BetweenInput:
         for read in sorted({before, last} - self._held.keys()):
             self.cursor.await_holders(read, deadline)  # To ask for a read releases an earlier one.
             frame = served.fetch(read, began, timeout)
+            self.cursor.heed_offers()
             words, at, unread = served.commit(read)
             words[at] = unread
             if self.cursor.next is None and not self._held:

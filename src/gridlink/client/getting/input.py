@@ -225,6 +225,8 @@ class Input:
         if delivered is None:
             return None
         reply, body, attachment = delivered
+        if reply.unmade:
+            self.cursor.bound_offers(reply.unmade)
         if self.assembler is None:
             schedule = codec.decode(session.schedules[self._name].data, RankSchedule)
             self._take_schedule(schedule)

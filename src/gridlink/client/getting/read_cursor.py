@@ -138,6 +138,11 @@ class ReadCursor:
         call = self._session.submit(m.GetOldestRead(self._name), m.OldestRead)
         return max(self._begin, self._session.wait(call, deadline, poll=poll).time)
 
+    def bound_offers(self, unmade: int) -> None:
+        """The reads before this may have been got before a power cut."""
+        self.offered = max(self.offered, unmade)
+        self._session.submit(m.ReadDone(self._name, unmade, False, bounds=True), m.Okay)
+
     def is_saved(self) -> bool:
         carrier, session = self.carrier, self._session
         if session.segment is None or session.segment is self.noted_in:

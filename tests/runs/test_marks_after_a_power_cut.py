@@ -1,0 +1,37 @@
+"""A power cut takes the cursors, but the digests of the puts bound what can have been read."""
+
+import pytest
+
+from gridlink.client import admin
+from tests.runs.mishaps import cut_power
+from tests.runs.stories import pair, put
+
+
+def after_a_power_cut(story, top="", **input):
+    air = {"command": "gridlink archive"} if top else {}
+    run = story(top + pair({"checkpoint_every": 20}, air, max_behind=4, **input), brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    put(ocean, 0, 10), ocean.checkpoint(20), put(ocean, 20, 30)
+    assert not any(air.get("ocean", t).repeated for t in range(0, 40, input.get("every", 10)))
+    cut_power(run, [ocean, air])
+    return run.up()
+
+
+@pytest.mark.parametrize("input", [{}, {"every": 5, "between": "hold"}], ids=["plain", "between"])
+def test_the_reads_that_come_again_are_marked_in_every_later_life(story, input):
+    run, every = after_a_power_cut(story, **input), input.get("every", 10)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+    assert air.get("ocean", 0).repeated
+    air.abort(), put(ocean, 20, 30)
+    air = run.link("air", broker="b2")
+    assert all(air.get("ocean", t).repeated for t in range(every, 40, every))
+    put(ocean, 40)
+    assert not air.get("ocean", 40).repeated
+
+
+def test_after_a_rewind_only_those_before_the_cut_are(story):
+    run = after_a_power_cut(story, 'storage.recover = "together"\n')
+    assert admin.rewind(run.folder, None)[0] == 20
+    put(run.link("ocean", broker="b1"), 20, 30)
+    air = run.link("air", broker="b2")
+    assert [air.get("ocean", t).repeated for t in (0, 10, 20, 30)] == [True, True, False, False]
