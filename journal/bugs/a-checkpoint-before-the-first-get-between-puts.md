@@ -9,6 +9,9 @@ checkpoint of day 68 raised `UsageError`, for want of the get of day 64. Every l
 
 **Fix.** It also counts the gets before the model's restart.
 
+Another seed showed its twin. The first get after the cut fell on the next put, and was refused for skipping the put before.
+`Cursor.rewind` now lets a life begin at either.
+
 **Cost.** None.
 
-**Test.** The last in `tests/runs/test_closing_puts.py`.
+**Test.** The last two in `tests/runs/test_closing_puts.py`.

@@ -237,3 +237,15 @@ def test_a_restarted_reader_may_take_a_checkpoint_before_its_first_get_between_p
     assert cli("rewind", "--dir", run.dir).returncode == 0
     (log := run.link("log")).checkpoint(14)
     check(log.get("sea", 15), 0)
+
+
+@pytest.mark.parametrize("rule", ["hold", "linear"])
+def test_its_first_get_after_a_rewind_may_need_no_put_from_before_the_cut(story, rule):
+    text = LOGGED.replace("every = 2,", "every = 5,").replace("= 40", "= 2").replace("hold", rule)
+    run = story(text.replace("inputs.", "checkpoint_every = 18\ninputs."))
+    with run.link("ocean") as ocean, run.link("log") as log:
+        for t in 0, 10:
+            ocean.put("out", t, {"x": values(t)})
+        log.get("sea", 10), log.get("sea", 15), log.checkpoint(18), ocean.checkpoint(18)
+    assert "Rewound to t=18" in cli("rewind", "--dir", run.dir).stdout
+    check(run.link("log").get("sea", 20), 10)
