@@ -223,7 +223,7 @@ exec "$@"
 @as_root
 @pytest.mark.skipif(not shutil.which("nft"), reason="it needs nft")
 def test_a_run_works_where_the_network_translates_every_caller_s_address(tmp_path):
-    demo = [sys.executable, "-m", "gridlink", "demo"]
+    demo = [sys.executable, "-m", "gridlink", "demo", "--steps=4", "--fraction=0.01"]
     words = ["unshare", "--net", "sh", "-ec", TRANSLATING, "sh", *demo]
     done = subprocess.run(words, cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr

@@ -71,11 +71,13 @@ def test_the_next_coordinator_writes_what_the_last_one_left_out_of_its_batch():
 
 def test_rebuilt_records_have_the_last_lives_of_any_copy():
     components = {"air": ComponentRecord(supervision=Supervision(generation=2))}
-    rebuilding = Rebuilding(ring().run)
+    rebuilding = Rebuilding(ring().run, {})
     for ended in (
         EndedLives(replaced={0: 2}, exited={0: 3}, exited_in=2),
         EndedLives(replaced={0: 1}, exited={0: 2, 1: 1}, exited_in=1),
     ):
-        rebuilding.add(m.KeptRecords((1,), components=components, ended={"ended/air/b": ended}), ())
+        rebuilding.add(
+            m.KeptRecords((1,), components=components, ended={"ended/air/b": ended}), (), ()
+        )
     ranks = rebuilding.records(())["ranks/air"]
     assert (ranks.lives[0], ranks.replaced[:2], ranks.exited[:2]) == (3, [2, 0], [3, 0])
