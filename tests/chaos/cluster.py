@@ -262,15 +262,15 @@ class Cluster:
                     begun.add(key)
         return sorted(offloaded), sorted(begun)
 
-    def wait(self, what, condition):
-        deadline = time.monotonic() + PATIENCE
+    def wait(self, what, condition, seconds=PATIENCE):
+        deadline = time.monotonic() + seconds
         while not (value := condition()):
             for machine, broker in self.brokers.items():
                 if broker.poll() is not None:
                     name = self.names[machine]
                     raise Breakdown(f"broker {name} ended by itself with status {broker.poll()}")
             if time.monotonic() > deadline:
-                raise Breakdown(f"a hang: waited {PATIENCE} s for {what}")
+                raise Breakdown(f"a hang: waited {seconds} s for {what}")
             time.sleep(0.05)
         return value
 

@@ -55,6 +55,8 @@ def chosen(options, redecomposes=False, **settings):
         load = replace(load, components={k: behind(c) for k, c in load.components.items()})
     if options.hasty:
         load = replace(load, step_seconds=0.003)
+    if options.hasty and options.halvard:  # Its last 336 steps take about 140 s.
+        load = replace(load, extra_to_finish=140)
     durability = options.durability or load.durability
     return replace(load, durability=durability, tls=options.tls, **settings)
 

@@ -8,7 +8,7 @@ from itertools import product
 
 from gridlink.launch.local import is_alive
 from tests.chaos import record
-from tests.chaos.cluster import SEEDS, Breakdown, send
+from tests.chaos.cluster import PATIENCE, SEEDS, Breakdown, send
 from tests.chaos.faults import Faults
 from tests.chaos.record import Fault
 
@@ -116,17 +116,8 @@ class Nemesis:
         cluster = self._cluster
         end = max(progress.step for progress in cluster.progress().values())
         (cluster.records / "end").write_text(str(end + 3 + int(1 / cluster.workload.step_seconds)))
-
-        def steps():
-            return sum(progress.step for progress in cluster.progress().values())
-
-        furthest = -1
-        while cluster.ranks_running():  # At full size, those steps take minutes.
-            furthest = max(furthest, steps())
-            cluster.wait(
-                "the ranks to finish",
-                lambda before=furthest: not cluster.ranks_running() or steps() > before,
-            )
+        seconds = PATIENCE + cluster.workload.extra_to_finish
+        cluster.wait("the ranks to finish", lambda: not cluster.ranks_running(), seconds)
 
     def _round(self, chance, kinds=None):
         cluster, faults = self._cluster, Faults(self._cluster, random.Random(chance.random()))

@@ -108,6 +108,8 @@ class Workload:
     layout: int = 0
     wide: bool = False
     """Whether all fields are float64, which lets producers' brokers begin the sums."""
+    extra_to_finish: float = 0
+    """Seconds, for a load whose last steps outlast the usual patience even with no fault."""
 
     @property
     def patterns(self):

@@ -4,6 +4,7 @@ from contextlib import ExitStack, contextmanager
 from copy import copy
 from functools import partial
 from itertools import count
+from socket import AF_UNIX
 from threading import get_ident
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -25,6 +26,8 @@ class Channel:
     """What a production `Line` runs on. It is its own socket."""
 
     gate = None
+    family = AF_UNIX
+    """So it is not asked for TCP's counters."""
 
     must_answer = False
 
@@ -97,6 +100,9 @@ class Port:
         if end and not watchful:
             end.watchful = False
         return self._add(handler, end, segment) if end else Connection(self, None, handler)
+
+    def is_only_thread(self):
+        return True
 
     def run_to_greet(self):
         return ""

@@ -28,6 +28,7 @@ _ROUNDS: dict[Slowness, int] = {"network": 2, "processor": 4}
 _MOST_DOUBTS = 12
 """Rounds that settle nothing. A starved broker may pass by what its kernel has carried."""
 _DISK_LAG = 2.0
+_DISK_TEST_BYTES = 2 << 20
 _REST, _LONGEST_REST = 15.0, 600.0
 """Before a slow machine is tested again. It doubles each time that the machine is named."""
 _FIRST_HALF_LIFE, _HALF_LIFE, _STEP = 4.0, 120.0, 0.2
@@ -90,14 +91,20 @@ class SlowMachines:
         self._number = 0
         self._judged: dict[str, int] = {}
         """The tick at which each slow machine was last found to be so."""
+        self._disk_tests: dict[Broker, int] = {}
+        """The tick at which each slow disk was asked to show that it has recovered."""
 
-    def receive(self, broker: Broker, news: m.Lagging | m.DiskLagging | m.TestSpeedReply) -> None:
+    def receive(
+        self, broker: Broker, news: m.Lagging | m.DiskLagging | m.TestDiskReply | m.TestSpeedReply
+    ) -> None:
         if isinstance(news, m.Lagging):
             if news.seconds >= self._bars[news.repeated].height:
                 self._lagging[news.shard, news.repeated] = news, self._brokers.ticks
                 self._next()
         elif isinstance(news, m.DiskLagging):
             self._disk_lags(broker, news.seconds)
+        elif isinstance(news, m.TestDiskReply):
+            self._disk_tested(broker)
         else:
             self._tested(broker, news)
 
@@ -110,17 +117,31 @@ class SlowMachines:
                 self._advance(inquiry)
 
     def _disk_lags(self, broker: Broker, seconds: float) -> None:
-        """A disk needs no test. Where most lag, as on one file server, none is to blame."""
+        """A disk is named with no test. Where most lag, as on one file server, none is."""
         name, ticks = broker.holder.name, self._brokers.ticks
         self._late_disks.pop(name, None)
         self._late_disks[name] = ticks
         while (ticks - next(iter(self._late_disks.values()))) * TICK > _DISK_LAG:
             del self._late_disks[next(iter(self._late_disks))]
-        late = seconds >= min(_DISK_LAG, self._view.spec.lost / 4)
         if self._brokers.slow.get(name) == "disk":
             self._judged[name] = ticks
-        elif late and self._few(len(self._late_disks) - 1):
+        elif self._is_late(seconds) and self._few(len(self._late_disks) - 1):
             self._name(broker, "disk")
+
+    def _is_late(self, seconds: float) -> bool:
+        return seconds >= min(_DISK_LAG, self._view.spec.lost / 4)
+
+    def _disk_tested(self, broker: Broker) -> None:
+        """A disk that its shards have left is idle, so its silence shows nothing."""
+        name, brokers = broker.holder.name, self._brokers
+        asked_at = self._disk_tests.pop(broker, None)
+        if asked_at is None or brokers.slow.get(name) != "disk":
+            return
+        if self._is_late((brokers.ticks - asked_at) * TICK):
+            self._judged[name] = brokers.ticks
+            brokers.set_slow(name, "disk")
+        else:
+            self._clear(broker)
 
     def tick(self) -> None:
         inquiry = self._inquiry
@@ -155,7 +176,8 @@ class SlowMachines:
                 self._judged[name] = brokers.ticks
                 if slowness != "disk":
                     return self._begin(_Inquiry([broker], None))
-                self._clear(broker)
+                self._disk_tests.setdefault(broker, brokers.ticks)
+                broker.peer.send(m.TestDisk("", 0, _DISK_TEST_BYTES))
 
     def _begin(self, inquiry: _Inquiry) -> None:
         """Begin a round, in which others first set the standard."""

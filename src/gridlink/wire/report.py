@@ -47,6 +47,9 @@ class Wait(Struct, array_like=True):
     """They are left out, and are those of the wait before it in its broker's report."""
     quiet: float = inf
     """Seconds since any of them last sent bytes."""
+    may_go_on: bool = False
+    others: tuple[str, ...] = ()
+    """Both as in its `Get`."""
 
 
 class RankReport(Struct, array_like=True):

@@ -18,6 +18,8 @@ _LAST_ACK = struct.Struct("56xI")
 """`tcpi_last_ack_recv` of Linux's `struct tcp_info`, in milliseconds."""
 _RECEIVED = struct.Struct("52xI72xQ")
 """Its `tcpi_last_data_recv`, likewise, and `tcpi_bytes_received`."""
+_SENT = struct.Struct("24xI92xQ16xI")
+"""Its `tcpi_unacked`, `tcpi_bytes_acked` and `tcpi_notsent_bytes`."""
 _GREETING = 8 << 10
 """No more bytes than these come on a connection that is made only to break again."""
 
@@ -96,6 +98,15 @@ def quiet(sock: socket.socket) -> float:
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RECEIVED.size)
     milliseconds, received = _RECEIVED.unpack(info)
     return float(milliseconds / 1000 if received > _GREETING else inf)
+
+
+def sent(sock: socket.socket) -> tuple[int, bool]:
+    """How many bytes the other machine has acknowledged, and whether more are on their way."""
+    if sock.family == socket.AF_UNIX:
+        return 0, False
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _SENT.size)
+    in_flight, acknowledged, unsent = _SENT.unpack(info)
+    return acknowledged, bool(in_flight or unsent)
 
 
 def address_of(sock: socket.socket) -> str:

@@ -1,6 +1,7 @@
-"""A broker's part in `cluster/disk_tests.py`: it writes one block, and then tells its health."""
+"""A broker's part in `cluster/disk_tests.py`: it writes a little, and then tells its health."""
 
 from collections.abc import Callable
+from functools import partial
 
 from gridlink.broker.context import Context
 from gridlink.broker.disk import Disk
@@ -19,12 +20,13 @@ class DiskTester:
         """A write that fails is answered too, since the move then shows what is wrong."""
         busy, self._orders[order.shard] = bool(self._orders), order
         if not busy:
-            self._context.env.work("disk", self._write, self._answer, self._answer)
+            write = partial(self._write, order.size)
+            self._context.env.work("disk", write, self._answer, self._answer)
 
-    def _write(self) -> None:
+    def _write(self, size: int) -> None:
         if self._disk:
             try:
-                self._disk.write(_NO_SHARD, 0, 0, [bytes(self._disk.block)])
+                self._disk.write(_NO_SHARD, 0, 0, [bytes(size or self._disk.block)])
             finally:
                 self._disk.remove(_NO_SHARD, [0])
 

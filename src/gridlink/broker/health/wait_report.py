@@ -124,6 +124,8 @@ def _wait(
     wait = Wait(waiting.ticket, waiting.call, waiting.name, waiting.time, now - since)
     if asked and waiting.call == "get" and not session.waits_on(waiting.ticket):
         wait.unasked = now - asked.last
+    elif asked and waiting.ticket == asked.tickets[-1]:
+        wait.may_go_on, wait.others = asked.may_go_on, asked.others
     if not isinstance(role, NearHolder):
         return wait
     if waiting.call == "put":

@@ -1,11 +1,13 @@
 """A link makes one call at a time, and says in each error whose call it was."""
 
 import threading
+from bisect import insort
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import timedelta
+from itertools import count
 from math import inf, isnan
-from threading import Lock
+from threading import Lock, local
 from typing import Any, Self
 
 import numpy as np
@@ -46,8 +48,10 @@ class Turns:
         self.lock = threading.RLock()
         self.depth = 0
         """The calls of the thread that has the lock."""
-        self.queue: list[tuple[int, Lock]] = []
-        """The threads that wait for a turn, each with a lock that is released to wake it."""
+        self.queue: list[tuple[int, int, Lock]] = []
+        """Who waits for a turn: a place, its thread, and a lock that is released to wake that."""
+        self._places, self._kept = count(), local()
+        """A thread whose time ran out keeps its place for its next call."""
         self.handovers: dict[Handover, int] = {}
         """The gets that are committed but have not returned, each with its thread."""
 
@@ -59,19 +63,23 @@ class Turns:
             self.lock.release()
         me = threading.get_ident()
         (bell := Lock()).acquire()
-        self.queue.append((me, bell))
+        place = vars(self._kept).pop("place", next(self._places))
+        insort(self.queue, (place, me, bell))
         try:
             while True:
-                is_first = self.queue[0][0] == me
+                is_first = self.queue[0][1] == me
                 wanted = self.lock if is_first else bell
                 if signals.wait(wanted.acquire, True, LEAST_TIMEOUT) and is_first:
-                    return True
+                    if self.queue[0][1] == me:
+                        return True
+                    self.lock.release()  # Another has come back to its place.
                 if self.now() >= deadline:
+                    self._kept.place = place
                     return False
         finally:
-            self.queue.remove((me, bell))
+            self.queue.remove((place, me, bell))
             with suppress(IndexError, RuntimeError):  # Nobody waits, or it has been woken already.
-                self.queue[0][1].release()
+                self.queue[0][2].release()
 
     def __enter__(self) -> None:
         """For what is too brief to be a call."""

@@ -107,14 +107,17 @@ class Input:
                 until = began + timeout / 2
             frame = self._from_source(source, time, until, deadline)
         if frame is None:
-            session.poll(self._name, time).is_brief = timeout is not None and timeout < 1
+            lately, alone = began - session.patience, session.poller.is_only_thread
+            session.poll(self._name, time).begin_get(timeout, session.polls, lately, alone)
             frame = self._from_holders(time, deadline)
         self._unconfirmed, built_at = (session.attachment, frame), self._now()
+        poll = session.poll(self._name, time)
         try:
-            self._confirmation.wait(began, deadline, session.poll(self._name, time))
+            self._confirmation.wait(began, deadline, poll)
         finally:
             self.waited += self._now() - built_at
         self.next_frame = self._unconfirmed = None
+        poll.timed_out = -inf
         read = self.coupling.input
         return of_its_time(frame, read) if read.versions and self._is_whole else frame
 
@@ -251,6 +254,7 @@ class Input:
             session.poller.wait(0)  # This life may have been replaced since.
         deadline += poll.extra_time()
         get = m.Get(self._name, poll.time, True, self.assembler is None, board, poll.is_brief)
+        get.may_go_on, get.others = poll.may_go_on, poll.others
         call = session.submit(get, m.Delivery)
         session.wait_until(
             call, lambda: has_late() or bool(arrived and arrived()), deadline, poll=poll

@@ -1,7 +1,8 @@
 """Finds the ranks that wait for each other.
 
 A cycle is a deadlock only if every rank in it already stood where it does at the survey before. A
-rank between brief polls may yet do something else, so its cycle must last for `stalled`.
+rank between brief polls may yet do something else, so its cycle must last for `stalled`. One
+that polls several inputs is in a cycle only if none of them can come.
 """
 
 from collections import Counter, defaultdict
@@ -30,6 +31,10 @@ class CycleFinder:
         """How long each wait had lasted, when a survey first found its rank standing so."""
         self._still_for: dict[Waiter, float] = {}
         """Of those that an earlier survey found."""
+        self._ends: dict[object, Waiter] = {
+            Waiter(waiter.key, name): waiter for waiter in waits for name in waits[waiter].others
+        }
+        """For a poll, the get that its rank would leave off if the poll's read came."""
         for waiter, wait in waits.items():
             standing = _standing(ranks[waiter.key], wait)
             since = self.still[standing] = min(earlier.get(standing, wait.seconds), wait.seconds)
@@ -38,18 +43,20 @@ class CycleFinder:
 
     def find(self, needs: Edges, claimed: Container[object]) -> Iterator[tuple[Root, list[object]]]:
         """Each cycle with its nodes. The caller adds all that leads to it to `claimed`."""
-        for cycle in _cycles(needs, self._is_deadlocked, claimed):
+        for cycle in _cycles(needs, self._is_deadlocked, self._ends, claimed):
             yield self._root(cycle, "Deadlock"), cycle
-        if any(waiter.poll and self._is_stalled(waiter) for waiter in self._still_for):
+        polling = (each for each in self._still_for if each.poll or self._waits[each].may_go_on)
+        if any(map(self._is_stalled, polling)):
             roots = {need: None for each in needs.values() for need in each}
             polls: Edges = {root: self._polls_of(root) for root in roots if isinstance(root, Root)}
-            for cycle in _cycles(needs | polls, self._is_stalled, claimed):
+            for cycle in _cycles(needs | polls, self._is_stalled, self._ends, claimed):
                 yield self._root(cycle, "PeerStalled"), cycle
 
     def _is_deadlocked(self, waiter: Waiter) -> bool:
         wait = self._waits[waiter]
-        may_time_out = wait.call == "get" and wait.seconds < BRIEF
-        return waiter in self._still_for and not (waiter.poll or may_time_out)
+        may_time_out = wait.may_go_on or (wait.call == "get" and wait.seconds < BRIEF)
+        counts = not waiter.poll or waiter in self._ends
+        return waiter in self._still_for and counts and not may_time_out
 
     def _is_stalled(self, waiter: Waiter) -> bool:
         return self._still_for.get(waiter, 0.0) >= self._view.spec.stalled
@@ -129,9 +136,12 @@ def _standing(report: RankReport, wait: Wait) -> Standing:
 
 
 def _cycles(
-    needs: Edges, is_stuck: Callable[[Waiter], bool], claimed: Container[object]
+    needs: Edges,
+    is_stuck: Callable[[Waiter], bool],
+    ends: Mapping[object, Waiter],
+    claimed: Container[object],
 ) -> Iterator[list[object]]:
-    stuck = _leading_to_cycles(needs, is_stuck)
+    stuck = _leading_to_cycles(needs, is_stuck, ends)
     for node in stuck:
         path: dict[object, int] = {}
         while node not in path and node not in claimed:
@@ -141,7 +151,9 @@ def _cycles(
             yield list(path)[path[node] :]
 
 
-def _leading_to_cycles(needs: Edges, is_stuck: Callable[[Waiter], bool]) -> dict[object, None]:
+def _leading_to_cycles(
+    needs: Edges, is_stuck: Callable[[Waiter], bool], ends: Mapping[object, Waiter]
+) -> dict[object, None]:
     """A call needs all that it waits for. A rank that polls goes on with any of its reads."""
     stuck = {node: None for node in needs if not isinstance(node, Waiter) or is_stuck(node)}
     counts = Counter({node: sum(need in stuck for need in needs[node]) for node in stuck})
@@ -151,9 +163,12 @@ def _leading_to_cycles(needs: Edges, is_stuck: Callable[[Waiter], bool]) -> dict
         return not counts[node] or (isinstance(node, Root) and counts[node] < len(needs[node]))
 
     free = list(filter(is_free, stuck))
+    free += (get for poll, get in ends.items() if poll not in stuck)
     for node in free:
         if node in stuck:
             del stuck[node]
             counts.subtract(needed_by[node])
             free += filter(is_free, needed_by[node])
+            if node in ends:
+                free.append(ends[node])
     return stuck
