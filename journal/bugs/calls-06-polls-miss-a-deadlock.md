@@ -12,6 +12,7 @@
 the second longer one in a row counts as blocked. A cycle of briefer polls raises `PeerStalled` once it has not moved for `stalled`, if all
 that its ranks poll for lies behind it.
 
-**Cost.** A loop that retries with a second or more, and meant to give up later, may now get `Deadlock` first, as the manual said.
+**Cost.** A loop that retries with a second or more, and meant to give up later, may now get `Deadlock` first, as the manual said. It also ended healthy runs:
+[`guards21/01`](guards21-01-false-deadlock-of-polls.md).
 
 **Test.** `tests/simulator/test_polls_meet_errors.py`.

@@ -9,7 +9,9 @@
 **Cause.** The test's fault. Its last 336 steps take 140 s at that size, and it allowed 120 s. The checker then worked for minutes in
 silence.
 
-**Fix.** At the end, a hang is now 120 s in which the ranks make no step. The workload is the same. A line says that the check has begun.
+**Fix.** That one load gets those 140 s on top. Every other has 120 s, as before. The workload is the same. A line says that the check has begun.
+
+**What failed.** The first fix began the 120 s anew at each step, for every load. A second reader saw that a run which only crawled would pass.
 
 **Cost.** None.
 
