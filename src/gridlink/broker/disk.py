@@ -24,6 +24,8 @@ from gridlink.util.file_errors import confirmed
 from gridlink.wire.body import Buffer, SharedFile
 
 Chunk = Buffer | bytes
+SLOWEST = 1e6
+"""Bytes a second, below which a disk is as good as broken."""
 _STAGE = 4 << 20
 _LONG_COPY = 256 << 10
 """From this size, a copy is worth letting go of the interpreter for."""
@@ -197,7 +199,9 @@ class FolderDisk:
         return list(self._steps.values())
 
     def quiet(self) -> float:
-        return time.monotonic() - self._stepped_at
+        """A step under way counts as advancing, for as long as a disk that works could need."""
+        due = (began + size / SLOWEST for began, size in self.steps() if size)
+        return max(0.0, time.monotonic() - max([self._stepped_at, *due]))
 
     @contextmanager
     def _watched(self) -> Iterator[None]:

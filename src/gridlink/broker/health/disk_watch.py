@@ -7,12 +7,12 @@ take long, but may not stand still.
 from collections.abc import Iterable
 
 from gridlink.broker.context import Context
-from gridlink.broker.disk import Disk
+from gridlink.broker.disk import SLOWEST, Disk
 from gridlink.broker.storage.shard_store import ShardStore
 from gridlink.wire import messages as m
 
-_SLOW, _FAILED = 10e6, 1e6
-"""Bytes a second, below which a disk is slow, and as good as broken."""
+_SLOW = 10e6
+"""Bytes a second, below which a disk is slow."""
 _TELL_EVERY = 0.5
 _STUCK = 10.0
 
@@ -40,5 +40,5 @@ class DiskWatch:
             self._told_at = now
             context.tell(m.DiskLagging(lag))
         limit = min(_STUCK, context.view.spec.lost / 2)
-        if any(now - began - size / _FAILED > limit for began, size in spans):
+        if any(now - began - size / SLOWEST > limit for began, size in spans):
             self.error = f"a read or write has not finished in {limit:g} s"
