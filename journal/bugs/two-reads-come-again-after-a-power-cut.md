@@ -12,6 +12,8 @@ cut within that tick and its sync finds the first read in doubt, and no word of 
 **Why the model missed it.** `protocol/take_back.m` asks of the disks only that they mark what comes again.
 
 **Why it stays.** A get would have to wait until the disks had the receipt of the one before. For steps that are shorter
-than a tick, that is one more sync in each get, in the default mode of one machine. It was not built or timed.
+than a tick, that is one more sync in each get, in the default mode of one machine. [A patch](../paths/a-get-waits-for-the-last-receipt.patch)
+has far sync such a `ConfirmLife`. This bug's test then passes, but `test_a_synced_backlog_is_read_while_every_disk_is_full`
+hangs: near spares only logged reads a full disk. It was not timed.
 
 **Test.** The last in `tests/simulator/test_receipts.py`, which is expected to fail.
