@@ -98,8 +98,9 @@ def test_an_open_mean_outlasts_two_coasts_a_rewind_and_a_plain_restart(story, gr
             remask(run)
         put_job(ranks := oceans(run, mask, grid), 20 * job, checkpoint=False)
         ranks[0][0].close(), rewind(run.folder, 20 * job)
-        put_job(oceans(run, mask, grid), 20 * job)
-        run.link("air", grid=sky).checkpoint(20 * job + 20)
+        put_job(ranks := oceans(run, mask, grid), 20 * job)
+        with ranks[0][0], run.link("air", grid=sky) as air:
+            air.checkpoint(20 * job + 20)
     run.down(), run.up(), oceans(run, COASTS[2], grid)
     check_mean(run.link("air", grid=sky).get("ocean", 60))
 
