@@ -3,6 +3,7 @@ from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.stories import check, pair
 from tests.runs.test_files_of_an_edit import halves
 from tests.runs.test_redecompose import resume
+from tests.runs.test_what_an_edit_leaves_alone import readers_after_a_rewind
 
 
 @open_bug("experiments/21")
@@ -11,3 +12,12 @@ def test_saved_steps_are_read_without_their_producer(story):
     frame = outcome(run.link("air").get, "ocean", 0, timeout=3)
     promised(not isinstance(frame, GridlinkError), frame)
     check(frame, 0)
+
+
+@open_bug("edits21/10")
+def test_a_rewind_to_an_edit_of_its_input_gives_the_faster_rank_no_finished_read(story):
+    slower, faster = (
+        each.next_time("ocean") for each in readers_after_a_rewind(story, fill="nearest")
+    )
+    assert slower == 20
+    promised(faster == 50, faster)

@@ -6,7 +6,10 @@ from pathlib import Path
 
 import numpy as np
 
-from gridlink.apps.choices import chosen_grid, is_size
+from gridlink import Grid
+from gridlink.apps.archive.region import within
+from gridlink.apps.choices import box_of, chosen_grid, is_size
+from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.cuts import own_program
 from gridlink.config.spec import SCALARS, ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
@@ -15,6 +18,7 @@ from gridlink.launch import locks
 from gridlink.launch.edits.handover import has_store
 from gridlink.launch.edits.plans import last_ranks
 from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.plan.registration_set import whole_grid
 from gridlink.wire.folder import RunFolder
 
 
@@ -24,7 +28,7 @@ def refuse_other_grids(run: RunSpec, folder: RunFolder, home: Path) -> None:
     for name in stored.keys() & run.components.keys():
         spec = run.components[name]
         is_edited = own_program(spec) and _options(spec) != _options(stored[name])
-        if is_edited and any(_differs(spec, home, each) for each in _joined_with(folder, name)):
+        if is_edited and not locks.running(folder) and _has_other_grid(run, name, folder, home):
             raise ConfigError(
                 f"the command of {name} has another grid than the one that it joined with. Put "
                 "the old --grid and --region back. Or give the component a new name, and an "
@@ -39,22 +43,33 @@ def _options(spec: ComponentSpec) -> list[str]:
     return [each[1] if each else "" for each in found]
 
 
-def _joined_with(folder: RunFolder, name: str) -> list[Cells]:
+def _has_other_grid(run: RunSpec, name: str, folder: RunFolder, home: Path) -> bool:
     with suppress(ConfigError, LookupError):  # It has not joined, or the job says what is wrong.
-        if not locks.running(folder):
-            (stored_run := StoredRun(folder)).open_states(after_a_crash=True)
-            shares = last_ranks(stored_run, name)[0].grids
-            return [share.cells for grid, share in shares.items() if grid != SCALARS]
-    return []
-
-
-def _differs(spec: ComponentSpec, home: Path, cells: Cells) -> bool:
-    """False if only the shell could tell."""
-    size, region = _options(spec)
-    is_regular, file = is_size(size), home / (spec.cwd or "") / size
-    with suppress(ConfigError):
-        if is_regular and (grid := chosen_grid(size, region)):
-            return not all(map(np.array_equal, (grid.lon, grid.lat), (cells.lon, cells.lat)))
-        if file.is_file() and (grid := chosen_grid(str(file))):
-            return grid.shape != cells.shape
+        (stored_run := StoredRun(folder)).open_states(after_a_crash=True)
+        joined = last_ranks(stored_run, name)[0].grids
+        for each in couplings(run.components).values():
+            if each.consumer == name and each.input.grid in joined.keys() - {SCALARS}:
+                grid = _asked_for(run.components[name], each, stored_run, home)
+                if grid and _differs(grid, joined[each.input.grid].cells):
+                    return True
     return False
+
+
+def _asked_for(spec: ComponentSpec, read: Coupling, stored: StoredRun, home: Path) -> Grid | None:
+    """None if only the shell, or the viewer, could tell."""
+    (given, region), grid = _options(spec), None
+    if is_size(given):
+        return chosen_grid(given, region)
+    if (file := home / (spec.cwd or "") / given).is_file():
+        grid = chosen_grid(str(file))
+    elif not given and own_program(spec) == "archive" and read.input.grid not in spec.grids:
+        grid = whole_grid([*last_ranks(stored, read.producer).values()], read.output.grid)
+    if re.search(r"[$`]", spec.command) and not (given and region):
+        return None
+    return within(grid, box_of(region)) if grid and region else grid
+
+
+def _differs(grid: Grid, cells: Cells) -> bool:
+    if grid.is_rectilinear and cells.rectilinear and grid.shape == tuple(cells.shape):
+        return not all(map(np.allclose, (grid.lon, grid.lat), (cells.lon, cells.lat)))
+    return grid.shape != tuple(cells.shape)

@@ -142,6 +142,8 @@ class ComponentCarryover(Struct):
     """Whether its ranks may join with other masks."""
     fixed_masks: dict[str, tuple[str, bool]] = {}
     """By grid, why its mask must stay nonetheless, and whether a rewind ends that."""
+    whole_from: dict[str, Time] = {}
+    """By input, the first read for a rank that has gained cells, or has another mask."""
 
     def has_output(self, component: str, name: str, output: OutputSpec) -> bool:
         if self.origins is not None:

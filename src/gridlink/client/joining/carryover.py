@@ -199,11 +199,23 @@ class _Heir:
             own = own if has_same_cells(old.grids, self.registration.grids) else None
         standing = _standing(self.carried, own)
         names = {c.name for c in self._wired.values() if c.consumer == self._component}
-        return msgspec.structs.replace(
-            standing,
-            cursors={name: at for name, at in standing.cursors.items() if name in names},
-            early={name: at for name, at in standing.early.items() if name in names},
-        )
+        cursors = {name: at for name, at in standing.cursors.items() if name in names}
+        for name in cursors.keys() & self.carried.whole_from.keys():
+            if self._may_need_more(self._wired[f"{self._component}.{name}"].input.grid):
+                first, (kept, unread, reach) = self.carried.whole_from[name], cursors[name]
+                cursors[name] = max(kept, first), max(unread, first), max(reach, first)
+        early = {name: at for name, at in standing.early.items() if name in names}
+        return msgspec.structs.replace(standing, cursors=cursors, early=early)
+
+    def _may_need_more(self, grid: str) -> bool:
+        """Of the producers' cells, than its component did."""
+        carried, share = self.carried, self.registration.grids[grid]
+        if share.partial:
+            had = self._old(self._rank).registration if self._rank in carried.files else None
+            return not (had and has_same_cells(had.grids, {grid: share}))
+        if share.digest != carried.digests.get(grid):
+            return True
+        return bool((carried.owners_of(grid)[share.cells.index[share.cells.mask]] < 0).any())
 
 
 def _own_outline(own: KeptStream, common: KeptStream, wired: Mapping[str, Coupling]) -> KeptStream:

@@ -239,7 +239,7 @@ def needs_more(old: InputSpec, new: InputSpec) -> bool:
 
 
 def keeps_its_reads(stored: RunSpec, run: RunSpec, consumer: str, input: str) -> bool:
-    """Whether the edit at most adds fields to the input, or takes some away."""
+    """Whether the edit changes at most which fields the input has, and how they travel."""
     runs = with_settings(stored, run), with_stored_vectors(run, stored)
     old, new = (inputs_of(_unmarked(each).components, consumer)[input] for each in runs)
     if not (has_same_sources(old, new) and has_same_times(old, new)):
@@ -249,7 +249,8 @@ def keeps_its_reads(stored: RunSpec, run: RunSpec, consumer: str, input: str) ->
     def meaning(whole: Coupling) -> Iterator[object]:
         yield getattr(whole, "merge", None)
         for part in whole.each_part():
-            yield replace(part.input, fields={}), part.vectors
+            delivery = part.input.delivery if part.input.budget else "auto"  # It chooses sources.
+            yield replace(part.input, fields={}, delivery=delivery), part.vectors
             yield {n: (part.input.fields[n], each) for n, each in part.fields.items() if n in names}
 
     return [*meaning(old)] == [*meaning(new)]

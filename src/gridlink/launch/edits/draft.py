@@ -56,6 +56,7 @@ class Edit:
             if (name := wired[key].consumer) in self.detached:
                 self.gaps.append(f"{key} gets no reads, since {name} is detached. Rename {name}.")
         self._unedited = couplings(with_gains(with_settings(view.spec, run), run).components)
+        self._whole_from: dict[str, dict[str, int]] = {}
         self._feeds = {
             key: self._kept(old, wired[key])
             for key, old in level.inputs.items()
@@ -80,12 +81,25 @@ class Edit:
             or plans.goes_by_one(stored_run, old)
         )
         kept = kept_reads.kept_feed(self._level, old, new, reweighted)
-        if self._joins.masks and kept.whole_from <= self._level.reads[old.key].unfinished:
-            kept.floor = max(kept.floor, kept.whole_from)  # A finished read may lack new cells.
+        if kept.floor < kept.whole_from <= self._level.reads[old.key].unfinished:
+            self._guard_finished_reads(old, new, kept)
         is_remapped = old.key in self._maps or unedited.input.weights != new.input.weights
         if is_remapped and new.input.weights:
             kept_reads.refuse_narrower_map(self._level, old, new, self._joins.masks)
         return kept
+
+    def _guard_finished_reads(self, old: Coupling, new: Coupling, kept: KeptFeed) -> None:
+        """They lack any cells that a rank gains by --remask, so only other ranks get them again."""
+        members = self._stored_run.ranks(old.consumer).values()
+        is_barred = any(each.cursors[old.name].kept >= kept.whole_from for each in members)
+        has_cursor = old.key not in self._retiming.origins and not any(
+            each.checkpoint_every or each.input.read_every for each in (old, new)
+        )
+        # An edit gives all the ranks one cursor, which would lift an earlier edit's bar.
+        if (self._view.spec.remasked and is_barred) or (self._joins.masks and not has_cursor):
+            kept.floor = kept.whole_from
+        elif self._joins.masks:
+            self._whole_from.setdefault(old.consumer, {})[old.name] = kept.whole_from
 
     def _with_seams(self, new: Coupling, read: InputSpec) -> InputSpec:
         level, joins = self._level, self._joins
@@ -112,6 +126,7 @@ class Edit:
                 place = draft.inheritance_dir / name
                 left = carry_over_component(level, self._retiming, name, self._feeds, wired, place)
                 left = replace(left, remasks=self._joins.masks, fixed_masks=self._fixed_masks(name))
+                left.whole_from = self._whole_from.get(name, {})
                 digests[name] = save(place / COMPONENT_FILE, left).hex()
         sync_folder(draft.inheritance_dir)
         edits, kept = self._stored_run.edits + 1, self._view.cuts()

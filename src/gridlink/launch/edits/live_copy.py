@@ -3,6 +3,8 @@
 import logging
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from gridlink.cluster.rewinding import choose_cut, refuse_lost, time_text
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
@@ -15,15 +17,55 @@ log = logging.getLogger(__name__)
 
 def reconcile(folder: RunFolder) -> None:
     """Only at a copy's first start. In the run itself, what is missing might yet be put back."""
-    if folder.stopped_file.exists() or locks.running(folder) or folder.is_half_edited():
+    if locks.running(folder) or folder.is_half_edited():
         return
     if not was_copied(folder, folder.store_file):  # Opening the store would renew its date.
         return
     require_own(folder)
     with suppress(ConfigError):  # The brokers then say what is wrong.
-        stored_run, cut = StoredRun(folder), None
-        if stored_run.unreached_cuts():
-            refuse_lost(view := stored_run.view, stored_run.lost_shards())
-            cut = choose_cut(view, None, stored_run.lacking_cuts())
-            log.warning("This copy lacks its last steps, and goes on from %s.", time_text(cut))
+        view = (stored_run := StoredRun(folder)).view
+        # The file alone may be left from an earlier backup, or from a `down` given to the copy.
+        if folder.stopped_file.exists() and view.run.stopping:
+            return
+        cut = None
+        if behind := _recall_cuts(stored_run):
+            refuse_lost(view, stored_run.lost_shards())
+            cut = _go_back(stored_run, behind)
         stored_run.store(cut)
+
+
+def _recall_cuts(stored_run: StoredRun) -> dict[str, int]:
+    """Put the cuts that a copy's steps reach in place of the later ones that have displaced them.
+
+    Gives `behind_records`. Its disks must not have been read yet, since that mends the records.
+    """
+    view = stored_run.view
+    recorded = {name: record.cuts for name, record in view.components.items()}
+    if behind := stored_run.behind_records():
+        for name, heard in stored_run.witnessed_checkpoints().items():
+            record = view.components[name]
+            known = sorted({*recorded[name], *record.cuts, *heard})
+            cuts = tuple(time for time in known if time <= behind.get(name, time))
+            stored_run.mend(name, replace(record, checkpoints=cuts))
+    return behind
+
+
+def _go_back(stored_run: StoredRun, behind: dict[str, int]) -> int | None:
+    """Gives the cut to rewind to. Without one, the records forget what no disk has heard of."""
+    view = stored_run.view
+    with suppress(ConfigError):
+        if (cut := choose_cut(view, None, stored_run.lacking_cuts())) > view.spec.begin:
+            log.warning("This copy lacks its last steps, and goes on from %s.", time_text(cut))
+            return cut
+    heard = stored_run.witnessed_checkpoints()
+    if any(time > reached for name, reached in behind.items() for time in heard[name]):
+        raise ConfigError("A broker may have released the steps before a checkpoint that is lost.")
+    for name in behind:
+        record = view.components[name]
+        time = max(view.spec.begin, record.inherited, *record.cuts)
+        through = record.put_through and min(record.put_through, time)
+        stored_run.mend(name, replace(record, checkpoint=time, put_through=through))
+        log.warning(
+            "This copy lacks its last steps, and %s goes on from %s.", name, time_text(time)
+        )
+    return None

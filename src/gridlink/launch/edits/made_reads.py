@@ -34,7 +34,8 @@ def pass_back(
     def as_before(read: int) -> int:
         if is_same_input(old, new) and has_same_times(old, new):
             return min(read, forgotten)
-        reads = due_times(every, min(each.cursors[old.name].kept for each in earlier), forgotten)
+        kept = min((each.cursors[old.name].kept for each in earlier), default=forgotten)
+        reads = due_times(every, kept, forgotten)
         return next((t for t in reads if old.puts_in(t)[0] >= unhad(read)), forgotten)
 
     every, cursors = old.input.every, [each.cursors[new.name] for each in later]

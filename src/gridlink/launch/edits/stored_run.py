@@ -29,21 +29,22 @@ from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
-from gridlink.config.edits.effects import has_same_sources
+from gridlink.config.edits.effects import has_same_sources, keeps_its_reads
 from gridlink.config.times.periods import round_up
 from gridlink.errors import ConfigError, DataLost
+from gridlink.launch import map_digests
 from gridlink.launch.edits.last_edit import stored_run_spec
 from gridlink.launch.edits.made_reads import Had, pass_back
 from gridlink.plan import codec
 from gridlink.plan.footprint import footprint, is_sound
-from gridlink.plan.registration import Registration
+from gridlink.plan.registration import Registration, has_same_cells
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.vectors_and_totals import plan_name, stored_revisions, todays_revision
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.carryover import ComponentCarryover, RankCarryover, load, load_component
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.records import NEVER, Placement
+from gridlink.wire.records import NEVER, ComponentRecord, Placement
 
 
 def was_copied(folder: RunFolder, *others: Path) -> bool:
@@ -115,9 +116,29 @@ class StoredRun:
             new = later.view.couplings.get(key)
             if new and has_same_sources(old, new) and not old.checkpoint_every:
                 gone = later.view.components[new.consumer].detached_ranks
-                theirs = [each for r, each in later.ranks(new.consumer).items() if r not in gone]
-                if theirs and (own := self.ranks(old.consumer).values()):
-                    self.had_totals[key] = pass_back(old, own, new, theirs, cut)
+                theirs = {r: each for r, each in later.ranks(new.consumer).items() if r not in gone}
+                if theirs and (own := dict(self.ranks(old.consumer))):
+                    for rank in theirs if self._may_stand_apart(later, old) else ():
+                        pass_back(old, [own.pop(rank)], new, [theirs[rank]], cut)
+                    self.had_totals[key] = pass_back(old, own.values(), new, theirs.values(), cut)
+
+    def _may_stand_apart(self, later: "StoredRun", old: Coupling) -> bool:
+        """Whether the edits since can be made again with each rank at its own read."""
+        name, before, after = old.consumer, self.view.spec, later.view.spec
+        specs = before.components.get(name), after.components.get(name)
+        if old.input.read_every or not all(
+            s and not (s.outputs or s.checkpoint_every) for s in specs
+        ):
+            return False
+        if (after.remasked or 0) > (before.edits or 0) or self.earlier_plans(old):
+            return False
+        were, are = (each.registrations(each.ranks(name)) for each in (self, later))
+        return (
+            len(were) == len(are) == later.view.specs[name].ranks == self.view.specs[name].ranks
+            and all(has_same_cells(were[rank].grids, are[rank].grids) for rank in were)
+            and keeps_its_reads(before, after, name, old.name.partition(".")[0])
+            and old.key not in map_digests.rewritten(after, self.folder)
+        )
 
     def detached_ranks(self, component: str, ranks: int) -> frozenset[int]:
         """If it goes on with so many ranks."""
@@ -137,14 +158,35 @@ class StoredRun:
 
     def unreached_cuts(self) -> set[int]:
         """Those that are on record, and later than all that is left of some shard."""
-        logs, reached = self._newest_logs(), m.ANY
+        reached = min(self.behind_records().values(), default=m.ANY)
+        return {cut for cut in self.view.cuts() if cut > reached}
+
+    def behind_records(self) -> dict[str, int]:
+        """The checkpoint that all of a component's shards have, if a later one is on record."""
+        logs, found = self._newest_logs(), dict[str, int]()
         for name, record in self.view.components.items():
             for log in filter(None, map(logs.get, record.shards)):
-                if (
-                    own := max(log[-1].state.checkpoints.get(name, 0), record.inherited)
-                ) < record.checkpoint:
-                    reached = min(reached, own)
-        return {cut for cut in self.view.cuts() if cut > reached}
+                own = max(log[-1].state.checkpoints.get(name, 0), record.inherited)
+                if own < found.get(name, record.checkpoint):
+                    found[name] = own
+        return found
+
+    def witnessed_checkpoints(self) -> dict[str, set[int]]:
+        """By component, those of this history that any disk knows to have been complete."""
+        listed, found = self._listed(), {name: set[int]() for name in self.view.components}
+        for placement in self.view.placements.values():
+            for _, log in self._logs(listed, placement):
+                if (heard := log[-1].state.witnessed) and heard.history == self.view.run.history:
+                    for name in found.keys() & heard.checkpoints.keys():
+                        last, cuts = heard.checkpoints[name]
+                        since = self.view.components[name].inherited
+                        found[name] |= {time for time in (last, *cuts) if time >= since}
+        return found
+
+    def mend(self, component: str, record: ComponentRecord) -> None:
+        """In memory, until `store`."""
+        self._mended[f"component/{component}"] = record
+        self.view.set(f"component/{component}", record)
 
     def gaps(self) -> set[Gap]:
         """Of the newest copy of each shard. It reads no steps."""
@@ -435,8 +477,7 @@ class StoredRun:
         if lacked and not was_copied(self.folder):
             raise ConfigError(records_older_than(self.folder.data_dir("")))
         for name, record in lacked.items():
-            self._mended[f"component/{name}"] = record
-            self.view.set(f"component/{name}", record)
+            self.mend(name, record)
         return log
 
     def _replayed(self, log: list[Record]) -> ShardState:
