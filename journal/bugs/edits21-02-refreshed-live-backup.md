@@ -1,0 +1,16 @@
+# A live copy into an earlier backup was refused at every start
+
+`edits21/02`
+
+**Found by** an independent tester (a model) of the fixes to edits and backups.
+
+**How it showed.** The backup had kept the `stopped` file from between two jobs. The start then said that the records
+were older than the steps.
+
+**Cause.** The fix of `operator/02` took that file as proof that the copy was of a stopped run.
+
+**Fix.** The records must say so too.
+
+**Cost.** The first start of a stopped run's copy reads its records once more.
+
+**Test.** `test_a_stopped_file_does_not_hide_that_the_run_was_live` in tests/runs/test_slow_copies_of_a_live_run.py.
