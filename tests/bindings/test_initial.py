@@ -98,6 +98,7 @@ def test_an_early_read_fills_and_checks_out_as_any_other_does(run_with_a_gap):
         frame = b.get("in", 0, out={"y": mine})
     assert mine.tolist() == frame["y"].tolist() == [7, None, 5]
     assert np.array_equal(mine, frame["y"], equal_nan=True)
+    assert not np.shares_memory(mine, frame["y"])
 
 
 def test_the_array_of_cells_may_be_reused_after_join(run_with_a_gap):

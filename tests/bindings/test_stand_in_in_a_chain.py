@@ -54,6 +54,25 @@ def test_a_later_job_needs_only_the_files_of_its_unput_steps(start_run, tmp_path
         assert [link.get("in", day * DAY)["x"].mean() for day in range(4)] == [0, 1, 2, 3]
 
 
+@pytest.mark.parametrize("between", ["linear", "hold"])
+def test_and_that_of_the_mean_before_if_it_interpolates(start_run, tmp_path, between):
+    def job(days, last):
+        bounds = np.add.outer(days, [0, 1])
+        means = uniform(days, bounds.mean(axis=1), bounds, "time: mean", units="")
+        forcing = Forcing(saved([means], tmp_path), between=between, until=last * DAY)
+        stand_in(RunHandle(run.dir), "files", forcing)
+
+    run = start_run(run_file('["x"]', read="max_behind = 9"))
+    job([0, 1], 1)
+    if between == "linear":
+        with pytest.raises(ConfigError, match="depend on the record before"):
+            job([2, 3], 3)
+    job([1, 2, 3] if between == "linear" else [2, 3], 3)
+    with run.join("model", grid=GRID) as link:
+        got = [link.get("in", day * DAY)["x"].mean() for day in range(4)]
+    assert got == ([0, 0.5, 1.5, 2.5] if between == "linear" else [0, 1, 2, 3])
+
+
 def test_it_makes_the_checkpoint_after_its_last_put(start_run, tmp_path):
     run = start_run(run_file('["x"]', grid='checkpoint_every = "2d"'))
     stand_in_for(run, tmp_path, [0, 1], until=DAY)

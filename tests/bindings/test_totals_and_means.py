@@ -42,6 +42,8 @@ TOTALS = [
     monthly("time: sum within years time: mean over years"),
     monthly("time: mean", history="Mon: cdo -s selname,x b.nc c.nc\nMon: cdo monsum a.nc b.nc"),
     monthly("time: point", history="Mon: cdo ymonmean -monsum a.nc b.nc"),
+    monthly("time: mean", history="Mon: cdo ifthen mask.nc -monsum a.nc b.nc"),
+    monthly("time: sum", history="Mon: cdo muldpm -monmean a.nc b.nc"),
     monthly("time: sum", BOUNDS + np.array([0.5, -0.5])),
 ]
 
@@ -67,6 +69,34 @@ def test_what_accumulates_in_grib_is_a_total(tmp_path):
 def test_a_sum_before_a_merge_may_be_of_another_variable(tmp_path):
     files = monthly("time: mean", history="Mon: cdo merge -monsum a.nc b.nc c.nc")
     assert put(opened(files, tmp_path, rain("1d")), [30.25]) == [1.5]
+
+
+@pytest.mark.parametrize("units", ["W m-2", "W m**-2", "kW/m2", "N m-2", "W m**-2 s", "Wh m-2"])
+def test_what_had_accumulated_is_no_total_in_the_units_of_a_rate(units, tmp_path):
+    files = [uniform([0, 2, 4], [0, 1, 2], attrs={"GRIB_stepType": "accum"}, units=units)]
+    data = opened(files, tmp_path, run_file(f'{{ x = "{units}" }}'), stamped="start")
+    assert put(data, [1, 2]) == ([2, 4] if units in ("W m**-2 s", "Wh m-2") else [1, 3])
+
+
+@pytest.mark.parametrize(
+    ("command", "reach"),
+    [
+        ("sub a.nc -timmean a.nc", [-1, 0]),
+        ("-f nc -monsub /data/a -monmean /data/a", [-1, 0]),
+        ("div a -timsum a", [0, 1]),
+        ("runmean,3 a.nc", [-1, 2]),
+    ],
+)
+def test_snapshots_keep_their_dates_beside_other_means(command, reach, tmp_path):
+    at = np.arange(12.0)
+    files = monthly("time: point", np.add.outer(at, reach), at, f"Mon: cdo {command} b.nc")
+    assert put(opened(files, tmp_path, rain("1d")), at) == NUMBERS
+
+
+def test_cdos_mean_of_totals_is_not_taken_for_their_sum(tmp_path):
+    files = monthly("time: sum", history="Mon: cdo monmean a.nc b.nc")
+    with pytest.raises(ConfigError, match="mean of shorter sums"):
+        opened(files, tmp_path, rain("1month"))
 
 
 def test_a_mean_of_daily_totals_is_put_daily(tmp_path):

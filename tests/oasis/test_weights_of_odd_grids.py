@@ -68,6 +68,17 @@ def test_neighbours_are_sought_only_in_the_bins(regrid, setting, filled):
     assert_allclose(got[got != 0], np.full(filled, 5.0))
 
 
+@pytest.mark.parametrize(("bins", "by_oasis"), [(1, [2.245, 2.138]), (10, [2.383, 1.758])])
+def test_so_is_the_fill_of_a_target_amid_masked_sources(regrid, bins, by_oasis):
+    source = Boxes("from", (0, 360, 72), (-90, 90, 36))
+    lon, lat = np.radians([source.lon, source.lat])
+    source.planes[10] = np.sin(3 * lon) * np.cos(4 * lat + np.radians(10)) > 0.5
+    target = Boxes("to", (1.1, 361.1, 60), (-90.2, 89.8, 30))
+    field = 2 + np.cos(lat) ** 2 * np.cos(2 * lon) + source.lat / 200
+    got = regrid(f"BILINEAR LR SCALAR LATLON {bins}", source, target, field)
+    assert_allclose(got.reshape(target.shape)[7, [34, 54]], by_oasis, atol=1e-3)
+
+
 def rotated(name, lon, lat):
     grid, tilt = Boxes(name, lon, lat), np.exp(1j * np.radians(50))
     x, y = np.radians([grid.lon, grid.lat])

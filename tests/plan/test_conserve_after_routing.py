@@ -4,13 +4,13 @@ import netCDF4
 import numpy as np
 import pytest
 
-from gridlink import ConfigError
+from gridlink import ConfigError, Grid
 from gridlink.config.runfile import parse
 from gridlink.config.spec import FieldSpec
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.regrid.export import write_map
 from tests.plan.exchange import Exchange, globe
-from tests.plan.test_conserve import coupling
+from tests.plan.test_conserve import coupling, integral
 from tests.runs.meanings import run_file
 
 IS_LAND = np.tile(np.arange(24) < 9, (12, 1))
@@ -55,3 +55,26 @@ def test_strays_that_fill_no_cell_are_refused_by_the_plan(tmp_path):
     made = coupling("scale", fields={"f": FieldSpec()}, weights=str(path), normalize="cell")
     with pytest.raises(ConfigError, match="Remove `conserve`"):
         Exchange(made, land, sea)
+
+
+def test_a_coarse_coast_of_great_circles_may_bulge_over_fine_cells(tmp_path):
+    coarse = Grid.rectilinear([0, 4, 8], [41, 45, 49], np.array([[1, 1], [0, 0]], bool))
+    fine = Grid.rectilinear(np.linspace(0, 8, 33), np.linspace(44, 46, 9))
+    drawn = []
+    for grid in coarse, fine:
+        corners = np.reshape(grid.cells().corner_degrees(), (2, *grid.shape, 4))
+        drawn.append(Grid.polygons(*corners, grid.mask, parallels=False).cells())
+    write_map(path := tmp_path / "map.nc", "conservative", *drawn, 1)
+    made = coupling("scale", fields={"f": FieldSpec()}, weights=str(path))
+    got = Exchange(made, coarse, fine).read({"f": np.ones(4)})["fixed"]
+    assert integral(*got, area=fine.area) == pytest.approx(fine.area[:4].sum())
+
+
+def test_the_slopes_of_a_second_order_map_move_nothing(tmp_path):
+    write_map(path := tmp_path / "map.nc", "conservative2", SEA.cells(), globe(60, 30).cells(), 1)
+    with netCDF4.Dataset(path, "a") as file:  # ESMF's slopes reach further than ours at a coast.
+        coastal = np.flatnonzero(file["row"][:] - 1 == 12 * 60 + 22)[-1]
+        file["col"][coastal] += 2
+        file["S"][coastal] = -0.01
+    assert "lies apart" in why_no_shares(str(path))
+    checked(path, "scale")

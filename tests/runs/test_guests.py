@@ -160,6 +160,7 @@ def test_a_get_fills_the_callers_array_and_a_wrong_one_does_not_use_up_the_read(
                 air.get("ocean", t, out=wrong)
         frame = air.get("ocean", t, out={"x": own})
         assert np.array_equal(frame["x"], own, equal_nan=True)
+        assert not np.shares_memory(frame["x"], own)
         np.testing.assert_array_equal(own, values(t))
 
 

@@ -57,6 +57,7 @@ def test_a_get_fills_out_though_its_frame_was_built_ahead(links):
     frame = air.get("ocean", 40, out=out)
     check(frame, 40, HALVES[0])
     assert np.array_equal(frame["x"], out["x"], equal_nan=True)
+    assert not np.shares_memory(frame["x"], out["x"])
     read(air, 50, cells=HALVES[0])
 
 

@@ -74,6 +74,8 @@ _RATIOS = {
 _PARTS = {r"(?i)\bpp[mbtq]v": {"volume", "moles"}, r"(?i)\bpp[mbtq][mw]": {"mass"}}
 """Ratios in one word. In a gas, those of volume and of moles are equal."""
 _PERIOD = r"(?:s|sec(?:ond)?s?|min(?:ute)?s?|h|hrs?|hours?|d|days?|months?|yr|years?|a)"
+_RATES = "W", "W m-1", "W m-2", "W m-3", "W kg-1", "N", "N m-2", "m3 s-1"
+"""Those that may be written with no period: of energy, of momentum, and in sverdrups."""
 _NAME = r"(?:[^\W\d]|[%°])++"
 _NUMBER = r"\d++(?:\.\d+)?+"
 _BROKEN_POWER = re.compile(rf"({_NAME}|\([^()]*\)|{_NUMBER}(?=\^))\^?(?:(-)|\+)?(\d+\.\d+)")
@@ -182,10 +184,11 @@ def measures(units: str, *kinds: str) -> bool:
     return any(_line(unit, _unit(kind)) for kind in kinds)
 
 
+@lru_cache(1024)
 def is_rate(units: str) -> bool:
-    """Whether the units are written as so much for each second, day or other period."""
+    """Whether the units are so much for each second, day or other period."""
     below = rf"(?:/|\bper )\s*(?:\([^()]*?)?\b{_PERIOD}\b|(?<![A-Za-z]){_PERIOD}\^?-\d"
-    return re.search(below, _tidy(units)) is not None
+    return re.search(below, _tidy(units)) is not None or measures(units, *_RATES)
 
 
 def _broken_power(*units: str) -> str:

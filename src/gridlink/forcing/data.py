@@ -214,8 +214,11 @@ class ForcingData:
 
     def require_from(self, output: str, first: int) -> None:
         """Raises ConfigError unless the files have all of the output's puts from that time on."""
+        run, spec = self._run, self._outputs[output]
         for one in self._series[output].values():
-            _refuse_uncovered(self._run, one, self._outputs[output], first, self.last)
+            _refuse_uncovered(run, one, spec, first, self.last)
+            if first <= _last_put(run, spec, self.last):
+                _require_the_record_before(run, one, first)
 
     def at(self, output: str, t: int) -> dict[str, "np.ma.MaskedArray[Any, Any]"]:
         """The fields to put."""
@@ -328,10 +331,24 @@ def _last_time(run: RunSpec, series: Mapping[Series, OutputSpec], forcing: Forci
     return last
 
 
+def _last_put(run: RunSpec, output: OutputSpec, last: int) -> int:
+    own = min(last, output.boundary(run.end) - 1) if run.end else last
+    return max(own - own % output.every, min(own, run.begin))
+
+
+def _require_the_record_before(run: RunSpec, one: Series, first: int) -> None:
+    """Only where the run begins may the first record stand alone for all of its bounds."""
+    if one.span and run.begin < one.span[0] and first < one.first_mark:
+        raise ConfigError(
+            f'"{one.variable}" is put from {time_label(run, first)}, and until '
+            f"{time_label(run, one.first_mark)} its values depend on the record before "
+            f"{one.records[0]}. Give that record's file too."
+        )
+
+
 def _refuse_uncovered(run: RunSpec, one: Series, output: OutputSpec, first: int, last: int) -> None:
     """Of the puts from `first` to `last`."""
-    own = min(last, output.boundary(run.end) - 1) if run.end else last
-    last_put = max(own - own % output.every, min(own, run.begin))
+    last_put = _last_put(run, output, last)
     is_all_put = first > max(last_put, run.begin)
     if one.span and not (is_all_put or one.span[0] <= first <= last_put <= one.span[1]):
         has, needs = (

@@ -28,7 +28,7 @@ from gridlink.forcing.records import (
     refuse_repeats,
 )
 from gridlink.forcing.time_axis import UNDATED, own_or_shared, read_axis
-from gridlink.forcing.totals import is_total
+from gridlink.forcing.totals import is_total, refuse_means_of_totals
 from gridlink.grids.files.netcdf import open_file
 from gridlink.util.wording import suggestion
 
@@ -80,6 +80,7 @@ def find_records(
                 if field.shared_time:
                     shared = read_axis(run, file, variable, field.shared_time, yearly)
                     axis = own_or_shared(file, field, axis, shared)
+                refuse_means_of_totals(file, field, axis)
                 axes.append(folded(file, axis, record_units(run, cycle), cycle, len(paths)))
                 dated.append(field)
             else:
@@ -140,6 +141,8 @@ class Series:
         self.variable = field.variable
         self.span: tuple[int, int] | None = None
         """The first and last model time that it covers; None if it covers all."""
+        self.first_mark = marks[0] - origin
+        """The model time from which no earlier record would have a part in the value."""
         self._cycle: FixedCycle | YearlyCycle | None = None
         if is_constant:
             return

@@ -1,21 +1,39 @@
 """Sums over time, such as rain in mm. Each put must be one whole total."""
 
+import re
 from collections.abc import Sequence
 
 import cftime
 
+from gridlink.client.offline.stored_field import StoredField
 from gridlink.config.quantities import duration_text
 from gridlink.config.times.periods import Period
 from gridlink.config.units import is_rate
 from gridlink.dates import DAY
 from gridlink.errors import ConfigError
+from gridlink.forcing.cell_methods import last_by_cdo
 from gridlink.forcing.cycle import any_year
 from gridlink.forcing.records import Record
+from gridlink.forcing.time_axis import TimeAxis
+from gridlink.grids.files.netcdf import File
 
 
 def is_total(record: Record) -> bool:
     """Also if it is a mean of daily totals."""
     return "sum" in (record.method, record.within_days) and not is_rate(record.field.units)
+
+
+def refuse_means_of_totals(file: File, field: StoredField, axis: TimeAxis) -> None:
+    """CDO leaves them the label of a sum, with the bounds of the mean."""
+    if axis.method != "sum" or axis.bounds is None or is_rate(field.units):
+        return
+    is_scaled = re.search(r"[ -]mul(c,|dp[my] )", file.text(None, "history"))
+    if last_by_cdo(file, axis.bounds) == "mean" and not is_scaled:
+        raise ConfigError(
+            f"{field} is called a sum over its time bounds, but by the file's history it is CDO's "
+            "mean of shorter sums. Take their sum instead, or divide it into a rate, with units "
+            "that say so. If it is the whole sum, remove that mean from the history."
+        )
 
 
 def refuse_other_periods(records: Sequence[Record], every: Period, units: str) -> None:

@@ -152,7 +152,9 @@ def _demands(
             refuse_doubts(coupling, field_group.fields, weights.rows, sources.cells, target)
             if field_group.conserved:
                 areas = areas_once(coupling, target, shares, cells, fellows)
-                weights, columns = conserving(coupling, field_group, weights, weigh, sources, areas)
+                weights, columns = conserving(
+                    coupling, field_group, weights, weigh, sources, target, areas
+                )
         except ConfigError as error:
             raise ConfigError(f"input {coupling.key}: {error}") from None
         router = Router(field_group, sources, target, weights)

@@ -46,6 +46,8 @@ def why_no_shares(map_file: str, conserving: bool = False) -> str:
     """For the run file's reader, which cannot open maps. A run with none loads no netCDF."""
     from gridlink.regrid import mapfile
 
+    if conserving and mapfile.needs_negatives(map_file):
+        return mapfile.why_routing(map_file)  # Slopes link cells that lie apart, but move nothing.
     return mapfile.why_no_shares(map_file) or (mapfile.why_routing(map_file) if conserving else "")
 
 

@@ -43,7 +43,7 @@ _ROUNDING = 1e-14
 _SLIVER = 1e-3
 """So does one no larger than this, in a row that sums to no more than 0, as at SCRIP's poles."""
 _OTHER_EDGES = 0.03
-"""The most of a cell that a map may add by drawing its edges otherwise."""
+"""The most of a cell that a map may add by its own errors, besides the bulges of edges."""
 _ABSURD = 1e100
 """Sums of weights this large could overflow, as could dividing by weights as small."""
 _CELLS_AT_ONCE = 1 << 21
@@ -293,14 +293,31 @@ def why_routing(path: str | os.PathLike[str]) -> str:
         return "links places that lie apart, as land and sea do" * lie_elsewhere(file, *linked)
 
 
-def refuse_moved(path: str | os.PathLike[str], excess: Floats) -> None:
+def refuse_moved(
+    path: str | os.PathLike[str], rows: Rows, source: Cells, target: Cells, excess: Floats
+) -> None:
     """For `conserve`. `excess` is how much more of each target it covers than the sources do."""
+    if excess.max(initial=0) <= _OTHER_EDGES:
+        return
+    theirs = np.zeros(len(target))
+    np.maximum.at(theirs, rows.targets(), _bulges(source)[locate(source.index, rows.sources)[0]])
+    strip = (theirs + _bulges(target)) * np.radians(target.diameters())
+    moved = excess[(excess > _OTHER_EDGES) & ((excess - _OTHER_EDGES) * target.area() > strip)]
     with open_file(path) as file:
-        if _says_conservative(file) and excess.max(initial=0) > _OTHER_EDGES:
+        if _says_conservative(file) and len(moved):
             raise file.error(
-                f"this map covers {excess.max():.0%} more of a cell than its sources overlap, and "
+                f"this map covers {moved.max():.0%} more of a cell than its sources overlap, and "
                 "`conserve` would delete what it moves there. Remove `conserve`."
             )
+
+
+def _bulges(cells: Cells) -> Floats:
+    """In radians, how far an edge as a great circle may lie from that edge as a parallel."""
+    lon, lat = (np.radians(np.nan_to_num(each)) for each in cells.corner_degrees())
+    half = (np.roll(lon, 1, axis=1) - lon) / 2
+    lat = np.maximum(abs(lat), abs(np.roll(lat, 1, axis=1)))
+    top = np.arctan2(np.sin(lat), np.cos(lat) * abs(np.cos(half)))
+    return np.asarray((top - lat).max(axis=1, initial=0))
 
 
 def conserved_areas(

@@ -24,9 +24,7 @@ def compute(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
         cells = np.flatnonzero(target.unmasked)
         links = _by_neighbours(scrip, source, target, cells)
     if scrip.fills:
-        bare, sea = _bare(links, target), np.flatnonzero(source.unmasked)
-        nearest = sea[neighbours.search(target.points[bare], source.points[sea], 1)[0]]
-        links = links.joined(_links(bare, nearest, np.ones(nearest.shape)))
+        links = links.joined(_filling(scrip, source, target, _bare(links, target)))
     links = links.where(np.flatnonzero(links.weights.any(axis=1)))
     return links.where(np.lexsort((links.sources, links.targets)))
 
@@ -39,6 +37,21 @@ def _links(targets: Ints, sources: Ints, weights: Floats) -> Links:
 
 def _bare(links: Links, target: FileGrid) -> Ints:
     return np.flatnonzero(target.unmasked & (np.bincount(links.targets, None, target.size) == 0))
+
+
+def _filling(scrip: Scrip, source: FileGrid, target: FileGrid, cells: Ints) -> Links:
+    """From the nearest unmasked source. Most methods look in the bins first."""
+    sea, links = np.flatnonzero(source.unmasked), Links.copying(0)
+    spans = np.tile([0, source.size], (len(cells), 1))
+    if "WGT" in scrip.method or (scrip.method.startswith("BI") and scrip.grid_kind == "LR"):
+        centres = target.centres[0][cells], target.centres[1][cells]
+        spans = bins.searched(source, centres, scrip.bins, widely=bool(scrip.neighbours))
+    for first, last in np.unique(spans, axis=0):
+        own, inside = cells[(spans == (first, last)).all(axis=1)], (sea >= first) & (sea <= last)
+        seen = sea[inside] if inside.any() else sea
+        nearest = seen[neighbours.search(target.points[own], source.points[seen], 1)[0]]
+        links = links.joined(_links(own, nearest, np.ones(nearest.shape)))
+    return links
 
 
 def _by_neighbours(scrip: Scrip, source: FileGrid, target: FileGrid, cells: Ints) -> Links:

@@ -53,6 +53,7 @@ def conserving(
     mapped: Weighting,
     weigh: Callable[[Coupling, FieldGroup], Weighting],
     sources: Sources,
+    target: Cells,
     areas: Floats,
 ) -> tuple[Weighting, dict[str, Columns]]:
     """`mapped` with the cover by which it conserves, and the columns for each producer shard."""
@@ -63,7 +64,8 @@ def conserving(
     if coupling.input.weights:
         from gridlink.regrid import mapfile
 
-        mapfile.refuse_moved(coupling.input.weights, mapped.cover - reference.cover)
+        excess = mapped.cover - reference.cover
+        mapfile.refuse_moved(coupling.input.weights, mapped.rows, sources.cells, target, excess)
     by_cell = field_group.arithmetic.by_cell
     if not by_cell:
         mapped = mapped._replace(cover=np.where(mapped.cover == 0, 0, reference.cover))
