@@ -15,7 +15,7 @@ mixed (`cuts/04`, `09`, `10`).
 5. A rewind keeps guests.
 
 If the awaited model has closed, no cut can follow. The survey that finds this has it recorded, and the holders then stop
-copying and hold nobody. No model joins again before a rewind, since the closed one may come back.
+copying and hold nobody. That model then joins again only after a rewind.
 
 | Other option | Verdict |
 | --- | --- |
@@ -27,7 +27,7 @@ copying and hold nobody. No model joins again before a rewind, since the closed 
 | Leave a detach pending until the cut | No. A model that restarts alone would lose it |
 
 **Cost.** Each crash of a `"rewind"` model rewinds the run, even where its replay would have been exact. So does a job that
-ends past a cut. In return, its reads are no longer kept back to its checkpoint. A model that leaves out many checkpoints
+ends past a cut. A model that leaves out many checkpoints
 that are due may now meet `Deadlock`, which names it. A guest that does not return holds its producers for `lost`.
 
 The coordinator's list of a component's checkpoints grows with its lead, by a few bytes for each. Only a model that
@@ -37,4 +37,4 @@ nothing holds back makes it long.
 `tests/launch/test_rewinds_of_a_job.py`.
 
 **What failed.** Once a `"rewind"` model's `DataLost` led straight to a rewind, the loss of both holders ended the job: only
-`together` might rewind a lost shard. A tester's checker of clients' records showed that on a new seed. Now both may.
+`together` might rewind a lost shard. A tester's checker of clients' records showed that on a new seed, and so did `cuts21/11`. Now both may.

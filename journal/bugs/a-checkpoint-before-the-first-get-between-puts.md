@@ -9,7 +9,7 @@ checkpoint of day 68 raised `UsageError`, for want of the get of day 64. Every l
 
 **Fix.** It also counts the gets before the model's restart.
 
-Another seed showed its twin. The first get after the cut fell on the next put, and was refused for skipping the put before.
+Another seed showed its twin, as did `cuts21/12`. The first get after the cut fell on the next put, and was refused for skipping the put before.
 `Cursor.rewind` now lets a life begin at either.
 
 **Cost.** None.

@@ -2,10 +2,12 @@
 
 import json
 import sys
+from contextlib import nullcontext
 
 import pytest
 
 import gridlink
+from gridlink.config.runfile import load
 from tests.harness import cli
 from tests.runs.stories import GRID, check, model, values
 
@@ -51,10 +53,13 @@ with gridlink.join(sys.argv[1]) as link:
         elif "get-first" in sys.argv and link.due("cover", t):
             put(t, t, gets=True)
         else:
-            if "early" not in sys.argv and link.due("cover", t):
+            has_put = "early" in sys.argv or ("asks" in sys.argv and t)
+            if not has_put and link.due("cover", t):
                 put(t, t, gets=False)
             if link.due("wind", t):
                 link.get("wind", t)
+            if "asks" in sys.argv and link.due("cover", t + 1):
+                link.put("cover", t + 1, {"x": t + 1})
             if "early" in sys.argv and not (t + 1) % 2:
                 link.put("cover", t + 1, {"x": t + 1})
         if link.checkpoint_due(t + 1):
@@ -89,6 +94,7 @@ def reads(run):
         {"rule": "hold", "habit": "get-first"},
         {"rule": "hold", "habit": "early"},
         {"rule": "hold", "habit": "unasked", "recover": "alone"},
+        {"rule": "hold", "habit": "asks", "recover": "alone"},
         {"rule": "linear"},
         {"rule": "linear", "habit": "get-first", "wind_lag": 1},
     ],
@@ -249,3 +255,41 @@ def test_its_first_get_after_a_rewind_may_need_no_put_from_before_the_cut(story,
         log.get("sea", 10), log.get("sea", 15), log.checkpoint(18), ocean.checkpoint(18)
     assert "Rewound to t=18" in cli("rewind", "--dir", run.dir).stdout
     check(run.link("log").get("sea", 20), 10)
+
+
+MONTHLY = """
+run = { start = "2030-01-01", end = "END" }
+
+[components.ice]
+ranks = 1
+checkpoint_every = "40d"
+outputs.out = { every = "1month", fields = ["x"], ahead = true }
+"""
+DAY = 86400
+
+
+@pytest.mark.parametrize(("end", "raised"), [(45, 90), (40, 90), (40, 59), (40, 40)])
+def test_a_guess_is_marked_with_its_put_and_counts_only_once_the_end_is_raised(story, end, raised):
+    ice = (run := story(MONTHLY.replace("END", f"{end}d"))).link("ice")
+    for day in 0, 31:
+        ice.put("out", day * DAY, {"x": values(day)})
+    ice.checkpoint(40 * DAY), ice.put("out", 59 * DAY, {"x": values(end)}), ice.abort()
+    run.down()
+    assert cli("rewind", "--dir", run.dir).returncode == 0
+    run.file.write_text(MONTHLY.replace("END", f"{raised}d"))
+    run.spec = load(run.file)
+    ice = run.up().link("ice")
+    assert ice.next_time("out") == (59 if raised > end else 90) * DAY
+    with (
+        pytest.raises(gridlink.UsageError, match="after its loop")
+        if raised > end
+        else nullcontext()
+    ):
+        ice.put("out", 59 * DAY, {"x": values(59)})
+
+
+def test_a_guess_that_no_reader_needs_in_its_job_is_judged_by_its_repeat(start_run):
+    run = prepare(start_run, rule="hold", habit="get-first")
+    run.file.write_text(run.file.read_text().replace("scalars", "ahead = true, scalars", 1))
+    first, second = (job(run, "--for", "12s") for _ in range(2))
+    assert (first.returncode, second.returncode) == (75, 1) and "after its loop" in second.stderr

@@ -5,7 +5,9 @@ import pytest
 import gridlink
 from gridlink.client import admin
 from gridlink.config.cuts import most_cuts
+from gridlink.config.runfile import load
 from gridlink.launch.rewind import branch, rewind
+from gridlink.wire import messages as m
 from gridlink.wire.folder import RunFolder
 from tests.harness import wait_until
 from tests.runs.stories import NORTH, SOUTH, Pending, cause, check, model, pair, put, read, values
@@ -219,3 +221,37 @@ def test_the_loss_of_both_holders_is_no_bar_to_the_rewind_of_an_inexact_model(st
     assert crash_and_rewind(run, ocean, air) == 10
     run.link("ocean", broker="b3").put("out", 10, {"x": values(3000)})
     check(run.link("air", broker="b1").get("ocean", 10), 3000)
+
+
+def test_a_model_may_give_up_rewinding_at_a_stop_past_the_cut(story):
+    every = {"checkpoint_every": 40}
+    run = story(pair(every, every | MODES["replay"]))
+    ocean, air = run.link("ocean"), run.link("air")
+    for t in range(0, 100, 10):
+        put(ocean, t), read(air, t)
+    ocean.abort(), air.abort(), run.down()
+    run.file.write_text(pair(every, every))
+    run.spec = load(run.file)
+    read(run.up().link("air"), 0, 10)
+
+
+def test_an_exact_model_restarts_alone_though_the_cuts_have_ended(story):
+    mean = {"ocean": {"every": 400, "reduce": "mean"}}
+    text = model("ocean", puts=True, checkpoint_every=10)
+    text += model("ice", puts=True, checkpoint_every=10, replay="rewind")
+    run = story(text + model("log", command="gridlink archive", reads=mean))
+    run.link("ice").close(), run.link("log")
+    step(ocean := run.link("ocean"), *range(0, 200, 10)), ocean.abort()
+    assert admin.browse(run.folder, 60).cuts_have_ended()
+    assert run.link("ocean").restart_time == 200
+
+
+def test_a_detached_reader_that_computes_to_its_jobs_end_has_not_left(story):
+    every = {"checkpoint_every": 10}
+    run = story('run.end = 10\nstorage.recover = "together"\n' + pair(every, every))
+    admin.tell(run.folder, m.Relaunch(1, {"air": [0]}, 7, 1, ["air"]), 60)
+    with run.link("air") as air:
+        air.detach(), air.checkpoint(10)
+    admin.tell(run.folder, m.Exited(1, {"air": [0]}, 7, 2), 60)
+    record = admin.browse(run.folder, 60).components["air"]
+    assert record.detached and not record.has_left

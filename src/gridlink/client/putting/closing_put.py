@@ -8,23 +8,44 @@ first. Such a put is a *guess*.
 from collections.abc import Mapping
 
 from gridlink.client.getting.between import AnyInput
-from gridlink.config.spec import OutputSpec
+from gridlink.config.coupling import couplings
+from gridlink.config.cuts import puts_ahead
+from gridlink.config.spec import RunSpec
+from gridlink.config.times.periods import longest
 from gridlink.errors import UsageError
-
-_STAYS = "If no input reads ahead any more, rename the output: one that was put ahead stays so."
 
 
 class ClosingPut:
     def __init__(
-        self, output: OutputSpec, inputs: Mapping[str, AnyInput], in_a_chain: bool
+        self,
+        run: RunSpec,
+        component: str,
+        name: str,
+        inputs: Mapping[str, AnyInput],
+        in_a_chain: bool,
     ) -> None:
-        self._output, self._inputs, self._in_a_chain = output, inputs, in_a_chain
+        spec = run.components[component]
+        self._output, self._inputs = spec.outputs[name], inputs
+        self._ends_at_checkpoint = (
+            bool(spec.checkpoint_every) and not run.end % spec.checkpoint_every
+        )
+        self._is_seldom = longest(spec.checkpoint_every) < longest(self._output.every)
+        is_needed = any(
+            puts_ahead(each) and (each.producer, each.input.output) == (component, name)
+            for each in couplings(run.components, all_versions=False).values()
+        )
+        self._refuses = in_a_chain and (is_needed or not self._output.ahead)
+        """A guess that is due though nobody needs it yet is left for its repeat to judge."""
         self._got_first: set[str] = set()
         """The inputs whose get has come before the put of the same time."""
-        self.guess = 0
-        """The time of the closing put, if that was one."""
 
-    def check(self, time: int, checkpoint: int) -> None:
+    def due_before(self, checkpoint: int) -> int:
+        """Before its last checkpoint a model is still in its loop, so such a put is a true one."""
+        output = self._output
+        is_in_loop = self._ends_at_checkpoint and checkpoint < output.end and not self._is_seldom
+        return output.end + output.every if output.ahead or is_in_loop else output.end
+
+    def is_guess(self, time: int, checkpoint: int) -> bool:
         """Before any put. In a chain a guess is refused, as early as it can be foreseen."""
         end, ahead, inputs = self._output.end, self._output.ahead, self._inputs
         got = {
@@ -39,22 +60,24 @@ class ClosingPut:
             if not end % inputs[name].coupling.input.every
             if (name not in got if time >= end else not inputs[name].coupling.exists(end))
         ]
-        is_early = time > end and checkpoint >= end
+        is_early = time > end and (
+            checkpoint >= end or not (self._ends_at_checkpoint or self._refuses)
+        )
         is_guess = end <= time < end + self._output.every and (is_early or lacking)
-        if not self._in_a_chain:
-            self.guess = time if is_guess and ahead else self.guess
-            return
+        if not self._refuses:
+            return bool(is_guess) and ahead
         if is_guess and not ahead:
             raise UsageError(f"the job has ended at t={end}. link.due says which puts to make.")
         if is_early:
             raise UsageError(
                 f"the job has ended at t={end}, and an input reads ahead to this put. Make --for a "
                 "multiple of the output's period, or give that input a lag. A model that knows "
-                f"the values may put them before its checkpoint. {_STAYS}"
+                f"the values may put them before its checkpoint."
             )
         if ahead and lacking:
             raise UsageError(
                 f'with --for, each put has to come before the get of "{lacking[0]}" at its time, '
                 f"since an input reads ahead to the put at t={end}, and the job ends without that "
-                f"get. Or give the input with `between` a lag. {_STAYS}"
+                f"get. Or give the input with `between` a lag."
             )
+        return False

@@ -15,8 +15,9 @@ REPLACES = (
 )
 GUESSED = (
     "its values differ from those that the model put for this step after its loop, when run.end "
-    "was earlier. An input has read ahead to them, so they stand. To go on as one long run would, "
-    "use `gridlink rewind --to` a cut that is a whole period or more before this put"
+    "was earlier. An input may have read them, so they stand. To go on as one long run would, "
+    "use `gridlink rewind --to` a cut that is a whole period or more before this put. To go on "
+    "all the same, rename the output"
 )
 MISMATCHES = {
     "exact": ("differs",),
