@@ -14,3 +14,6 @@ were older than the steps.
 **Cost.** The first start of a stopped run's copy reads its records once more.
 
 **Test.** `test_a_stopped_file_does_not_hide_that_the_run_was_live` in tests/runs/test_slow_copies_of_a_live_run.py.
+
+**What failed.** The fresh records after an edit do not say so either, and the empty mending of those changed the store's bytes.
+Five tests that a refused edit changes no file caught it. Nothing is now written unless something was mended.

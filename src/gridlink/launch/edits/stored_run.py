@@ -240,7 +240,8 @@ class StoredRun:
     def store(self, rewound_to: int | None) -> None:
         """With the records that the disks have mended. No other call changes the folder."""
         rewound = {} if rewound_to is None else {"run": self.view.run.rewound(rewound_to)}
-        records = self._mended | rewound
+        if not (records := self._mended | rewound):
+            return
         writes = {key: msgspec.msgpack.encode(record) for key, record in records.items()}
         with closing(SqliteStore(self.folder.store_file)) as store:
             if not store.swap(LEADER, self.ballot, writes):
