@@ -52,7 +52,8 @@ class Outcomes:
         def can_read(rank: RankStatus, coupling: Coupling) -> bool:
             unread = max(rank.inputs.get(coupling.name, 0), coupling.first)
             end = ends.get((coupling.producer, coupling.input.output), m.ANY)
-            return coupling.exists(unread) and coupling.window(unread)[1] < end
+            is_due = unread < (run.end or m.ANY) and coupling.exists(unread)
+            return is_due and coupling.window(unread)[1] < end
 
         def why_missing(rank: RankStatus) -> str:
             record, outputs = (
@@ -67,13 +68,19 @@ class Outcomes:
             verdict.sure &= rank.state == "lost"  # Or its last words may be on their way.
             has_detached = rank.rank in record.detached_ranks or rank.rank in record.detaching
             reads = not (record.detached or has_detached)
-            if rank.parting and (reads or rank.parting != "StepReleased"):
+            inputs = [c for c in wired if reads and c.consumer == rank.component]
+            unread = [rank.inputs.get(c.name, 0) for c in inputs if can_read(rank, c)]
+            unput = [t for name in outputs if (t := rank.outputs.get(name, 0)) < run.end]
+            harmless = ["", "GeneratorExit", *["StepReleased"] * (not reads)]
+            has_read_all = inputs and not (unread or outputs) and rank.parting != "SystemExit"
+            if not (rank.parting in harmless or has_read_all):
                 return f"had left on {rank.parting}"
             if rank.component in request.must_close:
                 return "had not ended its coupling"
-            left = [rank.outputs.get(name, 0) < run.end for name in outputs]
-            left += [can_read(rank, c) for c in wired if reads and c.consumer == rank.component]
-            is_short = run.end and left and all(left)
+            # A program may leave a stream alone, which then falls behind its last call.
+            left, now = unread + unput, (rank.time or 0) + bool(outputs)
+            has_ended_none = len(left) == len(inputs) + len(outputs)
+            is_short = run.end and left and (has_ended_none or max(left) >= now)
             return f"had neither closed its link nor reached t={run.end}" if is_short else ""
 
         for rank in () if view.run.stopping else status.ranks:

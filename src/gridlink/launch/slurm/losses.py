@@ -22,7 +22,7 @@ from gridlink.launch.broker_config import is_silent
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.node_notes import NodeNotes
 from gridlink.launch.slurm.steps import ComponentSteps
-from gridlink.wire.folder import BrokerInfo, RunFolder
+from gridlink.wire.folder import BrokerInfo, RunFolder, scheduler_job
 from gridlink.wire.messages import Absence
 
 log = logging.getLogger(__name__)
@@ -52,6 +52,8 @@ class Losses:
         """The nodes whose brokers have had SIGTERM, and will be missing in a moment."""
         self._left: dict[str, float] = {}
         """The nodes whose brokers have moved while their ranks could not, and when that was."""
+        self._moved: set[int] = set()
+        """The lives of the brokers that have been moved."""
         self._dead: set[int] = set()
         self._offered: set[int] = set()
         """The absent lives whose places the coordinator lets others take."""
@@ -102,6 +104,11 @@ class Losses:
             pass
 
     def moves(self) -> Iterator[Move]:
+        if self._left:  # A node that has started another broker is back, and has kept its ranks.
+            new = (card for card in self._folder.cards() if card.life not in self._moved)
+            back = {self._node_of(card) for card in new if card.job == scheduler_job()}
+            for node in back - self._missing().keys():
+                self._left.pop(node, None)
         for node, absences in sorted(self._missing().items()):
             lives, is_removed = {each.card.life for each in absences}, node in self.removed
             if node == self._job.nodes[0] or not (is_removed or lives & self._offered):
@@ -110,6 +117,7 @@ class Losses:
             is_due = is_dead or any(each.seconds >= self._patience for each in absences)
             if move := self._move(node, is_due):
                 self._homes |= dict.fromkeys(move.brokers, move.heir)
+                self._moved |= lives
                 if self._steps.running_on(node):
                     self._left[node] = time.monotonic() - max([0, *(a.seconds for a in absences)])
                 yield move
