@@ -10,8 +10,8 @@ by a close that was part of a crash (`jobs/13`, `psmile/20`), and jobs that neve
 
 | A rank is | When | Decided in |
 | --- | --- | --- |
-| Finished | Its task gave 0, and its present life closed, left on `EndOfStream`, never joined, or came to the end of some stream. Under Slurm, none of its task's nodes is going down | `cluster/outcomes.py`, `launch/slurm/losses.py` |
-| Missing | Its task gave 0 though it aborted, or stopped short without a close. Or it is waited for, and has had no process for 0.6 of `lost`. Or its machine has no supervisor | The same, and `RankRegistry.missing` |
+| Finished | Its task gave 0, and its present life closed, left on `EndOfStream`, never joined, or came to the end of the streams that it used. Under Slurm, none of its task's nodes is going down | `cluster/outcomes.py`, `launch/slurm/losses.py` |
+| Missing | Its task gave 0 though it died of an exception, aborted before its last read or with outputs, or stopped short without a close. Or it is waited for, and has had no process for 0.6 of `lost`. Or its machine has no supervisor | The same, and `RankRegistry.missing` |
 | Running | Otherwise | |
 
 A missing rank goes through the restart policy as any crash does. Lost brokers and old locks give 75, and three jobs
@@ -31,7 +31,8 @@ survey among all who ask, and answers with the missing ranks alone.
 
 **When a close detaches.** The first plan was "only at the exit with 0". But one rank of an `mpirun` may close long
 before its siblings, whose producers it would then hold for ever, and a reader may work on for hours after its close.
-So a process that lives on for half of `lost` has meant it too, unless a rank of its component is dead. The case of
+So a process that lives on for half of `lost` has meant it too, unless it closed during an exception, its machine is
+going down, or a rank of its component is dead. The case of
 `jobs/13` thus rests on no clock. The pending detach is kept in the coordinator's own record, so brokers see an ordinary
 closed consumer.
 

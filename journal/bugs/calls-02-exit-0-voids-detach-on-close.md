@@ -15,3 +15,6 @@ its detach too, which a supervisor's word then confirms or drops.
 **Cost.** None.
 
 **Test.** `test_a_close_that_was_meant_detaches`, in `tests/launch/test_what_counts_as_finished.py`.
+
+**Still open.** If the command has `|` or `;`, a close during another harmless exception does not detach, since
+[its status proves nothing](jobs21-03-finally-behind-a-pipe.md). See `tests/known_issues/test_hidden_statuses.py`.
