@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Collection, Mapping
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, nullcontext, suppress
 from math import inf
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -25,10 +25,12 @@ from gridlink.client.presence import fence_for
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.launch import stop_note
+from gridlink.launch.edits import earlier_states
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.supervision import notice, staying
 from gridlink.plan.vectors_and_totals import why_no_shares
@@ -94,6 +96,15 @@ class RunHandle:
     def spec(self) -> RunSpec:
         """The resolved run file."""
         return self._folder.manifest().run
+
+    def earlier_specs(self) -> list[RunSpec]:
+        """The run file before each edit, for as long as the folder keeps that state."""
+        found = []
+        for state in self.spec().earlier or ():
+            with suppress(ConfigError):
+                place = RunFolder(self.path / f"{earlier_states.PREFIX}{state.number}")
+                found.append(place.manifest().run)
+        return found
 
     def guest_spec(
         self, name: str, inputs: Mapping[str, Mapping[str, Any]], ranks: int = 1

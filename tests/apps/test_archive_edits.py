@@ -4,6 +4,7 @@ import sys
 
 import netCDF4
 import numpy as np
+import xarray
 
 from tests.harness import Run, results
 from tests.runs import experiment
@@ -44,6 +45,16 @@ def february(run, fields):
     with netCDF4.Dataset(run.dir / "archive/monthly/sea_2030-02.nc") as file:
         means = [file[field][:].filled(np.nan) for field in "xy"]
         return file["x"].units, means, np.mean(daily, axis=0)
+
+
+def test_other_units_in_mid_month_convert_the_mean_of_that_field_alone(tmp_path):
+    job(run := Run(tmp_path, text(10, BOTH)))
+    units, (x, y), wanted = february(run, CELSIUS)
+    days = map(xarray.load_dataset, run.dir.glob("archive/sea_2030-02-*.nc"))
+    in_kelvin = sum(day.x.units == "K" for day in days)
+    assert (units, in_kelvin) == ("degC", 10)
+    np.testing.assert_allclose(x, wanted[0] - 273.15 * in_kelvin / 28, atol=1e-6)
+    np.testing.assert_allclose(y, wanted[1], atol=1e-6)
 
 
 def test_a_field_that_changes_in_mid_month_has_no_mean(tmp_path):

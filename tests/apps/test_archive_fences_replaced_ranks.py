@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -13,6 +14,7 @@ from gridlink.apps.archive.archiver import archive
 from gridlink.apps.archive.ranks import Ranks
 from gridlink.apps.consumer import Consumer
 from gridlink.status import RankStatus
+from gridlink.util.fence import Fence, Life, in_place
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import even_job
 from tests.apps.test_archive_files_moved_away import MEANS, to_tape
@@ -21,6 +23,7 @@ from tests.apps.test_archive_histories import NO_LAND, NORTHERN, daily_job, mean
 from tests.apps.test_archive_jobs import copy_of
 from tests.apps.test_what_an_edit_inherits import TWO_RANKS
 from tests.harness import cli, results, wait_until
+from tests.runs.test_edits import edit
 
 
 def freeze_at_a_sync(part, count, format):
@@ -130,3 +133,49 @@ def test_a_frozen_rank_keeps_its_sign_until_its_successor_has_joined(start_run):
         other = Ranks(Consumer(RunHandle(run.dir), "archiver", 0), folder)
         listed = [RankStatus(component="archiver", rank=1, state="running", pid=old.pid)]
         assert other._elsewhere(listed) == other._elsewhere(listed) == []
+
+
+def frozen_in_taking_back(run, text):
+    daily_job(run, range(6)).result()
+    rewind(run, "4d")
+    with edit(run, text).up().join("ocean", grid=NORTHERN) as ocean:
+        put_daily(ocean, [4], 100)
+    first = run.spawn(freeze_at_a_sync, "rewound", 1, "netcdf4")
+    wait_until(lambda: psutil.Process(first.pid).status() == psutil.STATUS_STOPPED)
+    return first
+
+
+def test_one_that_freezes_as_it_takes_files_back_holds_up_no_successor(start_run):
+    first = frozen_in_taking_back(run := start_run(MEANS, up=False), MEANS)
+    start_archiver(run).result()
+    first.resume(), first.wait()
+    assert means(run.dir / "archive") == [0, 1, 2, 3, 104]
+
+
+def opened_fence(folder, rank=0, life=1):
+    fence = Fence(folder, "passes", Life("run", "archiver", rank, 8, 0, 0, life), lambda: None)
+    fence.open()
+    return fence
+
+
+def test_ranks_take_their_turns_one_at_a_time(tmp_path):
+    def count(rank):
+        fence = opened_fence(tmp_path, rank)
+        for _ in range(20):
+            with fence.turn():
+                file.write_text(str(int(file.read_text()) + 1))
+
+    (file := tmp_path / "count").write_text("0")
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(count, range(8)))
+    assert file.read_text() == "160"
+
+
+def test_a_revocation_that_was_cut_short_still_takes_away_an_open_file(tmp_path):
+    path = opened_fence(tmp_path).root / "frames"
+    with pytest.raises(FileNotFoundError), in_place(path), path.open("w") as file:
+        (given,) = tmp_path.glob("passes/*")
+        given.rename(given.with_suffix(".revoked"))
+        opened_fence(tmp_path, life=2)
+        file.write("late")
+    assert not (tmp_path / "frames").read_text()

@@ -205,3 +205,66 @@ def test_a_guest_that_attaches_late_to_a_backup_keeps_no_abandoned_day(start_run
     job(0, 0, 2), back_up(run, tmp_path), job(2, 2, 6, 900)
     restore(run, tmp_path), job(2, attach, 10)
     assert means(tmp_path / "out", "ocean_surface") == [0, 1, *range(attach, 10)]
+
+
+def test_a_return_to_a_newer_backup_keeps_no_day_of_a_trial(start_run, tmp_path):
+    run, options = start_run(MEANS, up=False), ("--monthly", "--out", out := tmp_path / "out")
+    daily_job(run, range(2), *options).result()
+    back_up(run, tmp_path)
+    daily_job(run, range(2, 6), *options).result()
+    shutil.copytree(run.dir, tmp_path / "newer", symlinks=True)
+    daily_job(restore(run, tmp_path), range(2, 8), *options, value=100).result()
+    (tmp_path / "newer").rename(tmp_path / "backup")
+    assert "has a gap" in daily_job(restore(run, tmp_path), range(6, 31), *options).result()
+    assert (means(out), means(out / "monthly")) == ([0, 1, *range(6, 31)], [])
+
+
+def test_an_input_that_returns_after_a_backup_keeps_no_abandoned_day(start_run, tmp_path):
+    run, options = start_run(MEANS, up=False), ("--out", out := tmp_path / "out")
+    daily_job(run, range(2), *options).result()
+    back_up(at_cut(run, 2), tmp_path)
+    daily_job(run, range(2, 6), *options).result()
+    edit(restore(run, tmp_path), MEANS.replace("inputs.sea", "inputs.top"))
+    daily_job(run, [2, 3], *options, value=100).result()
+    daily_job(edit(at_cut(run, 4), MEANS), [4, 5], *options, value=100).result()
+    assert means(out) == [0, 1, 104, 105]
+
+
+@pytest.mark.parametrize("lag", ['"1d"', "0"])
+def test_a_removed_input_that_0_6_0_wrote_loses_just_its_abandoned_days(start_run, lag):
+    text = MEANS.replace('lag = "1d"', f"lag = {lag}")
+    daily_job(run := start_run(text, up=False), range(6)).result()
+    (run.dir / "archive/.gridlink/sea.writers/ends").unlink()
+    rewind(run, "4d")
+    daily_job(edit(run, text.replace("inputs.sea", "inputs.top")), [4]).result()
+    files = sorted(run.dir.glob("archive/sea_*.nc"))
+    assert [float(xarray.load_dataset(file).x.mean()) for file in files] == [0, 1, 2, 3]
+
+
+def test_a_models_input_of_the_same_name_spares_no_abandoned_file(start_run):
+    air = '\n[components.air]\nranks = 1\ninputs.sea = { from = "ocean.surface", max_behind = 9 }'
+
+    def job(days):
+        rank = start_archiver(run.up())
+        with run.join("ocean", grid=NORTHERN) as ocean, run.join("air", grid=NO_LAND) as link:
+            put_daily(ocean, days)
+            for day in days:
+                link.get("sea", day * DAY)
+        rank.result(), run.down()
+
+    run = start_run(MEANS + air, up=False)
+    job(range(4)), rewind(run, "2d")
+    edit(run, MEANS.replace("inputs.sea", "inputs.top") + air), job([2])
+    assert means(run.dir / "archive") == [0, 1]
+
+
+def test_days_that_0_6_0_wrote_are_counted_anew_after_an_edit_of_something_else(start_run):
+    daily_job(run := start_run(MEANS, up=False), range(28), "--monthly").result()
+    for kind in "totals", "quantities":
+        next(run.dir.glob(f"archive/.gridlink/*/*.{kind}")).unlink()
+    edit(at_cut(run, 28), MEANS.replace("r]\nranks = 1", "r]\nranks = 2")).up()
+    ranks = [start_archiver(run, "--monthly", rank=rank) for rank in (0, 1)]
+    with run.join("ocean", grid=NORTHERN) as ocean:
+        put_daily(ocean, range(28, 31))
+    results(ranks)
+    assert means(run.dir / "archive/monthly") == [15]

@@ -111,7 +111,8 @@ def test_a_store_takes_fields_that_come_and_go_but_not_other_units(tmp_path, mon
     assert not (tmp_path / "rewound").exists()
     publish(2, b=5.0)
     publish(3, "degC", b=3.0)
-    assert opened(tmp_path / "sea.2.zarr").b.units == "degC"
+    first, second = (opened(tmp_path / name).b for name in ("sea.zarr", "sea.2.zarr"))
+    assert (first.units, second.units, second.values.tolist()) == ("K", "degC", [[3]])
     found = opened(tmp_path / "sea.zarr").fillna(-1)
     assert [found[n].values.ravel().tolist() for n in ("time", "a", "b")] == [
         [0, 1, 2],

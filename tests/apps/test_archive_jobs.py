@@ -37,8 +37,11 @@ def names(folder):
     return sorted(file.name for file in folder.glob("*.nc"))
 
 
+@pytest.mark.parametrize("is_seen", [True, False], ids=["in sight", "hidden"])
 @pytest.mark.parametrize("first", ["original", "copy"])
-def test_of_two_branches_with_one_archive_the_second_is_refused(start_run, tmp_path, first):
+def test_of_two_branches_with_one_archive_the_second_is_refused(
+    start_run, tmp_path, first, is_seen
+):
     text, out, other = with_archiver(2), tmp_path / "both", tmp_path / "other"
     run = start_run(text)
     results(job(run, 0, 2, "--out", out))
@@ -48,10 +51,13 @@ def test_of_two_branches_with_one_archive_the_second_is_refused(start_run, tmp_p
     second.dir.rename(hidden / "sight")
     results(job(ahead, 2, 3, "--out", out))
     (hidden / "sight").rename(second.dir)
+    meanwhile = ahead.dir.rename(ahead.dir if is_seen else hidden / "sight")
     for days in ((2, 5), (5, 5)):  # A restart changes nothing.
         for rank in job(second, *days, "--out", out):
             assert rank.wait() == 1
             assert "such as a copy" in rank.output
+            assert ("the one in" in rank.output) == is_seen
+    meanwhile.rename(ahead.dir)
     assert len(names(out)) == 3
     results(job(second, 5, 5, "--out", other))
     assert_daily_means(dataset(other).isel(time=[-3, -2, -1]), range(2, 5))

@@ -7,14 +7,19 @@ import signal
 import netCDF4
 import numpy as np
 import pytest
+import xarray
+import zarr
 from msgspec.structs import replace
 
 from gridlink import Grid, RunHandle
 from gridlink.apps.archive import layout
 from gridlink.apps.archive.archiver import archive
+from gridlink.apps.archive.place import Place
 from gridlink.apps.archive.region import within
+from gridlink.apps.archive.target import Target
 from gridlink.apps.choices import box_of
 from gridlink.apps.consumer import Consumer
+from gridlink.geometry import EARTH_RADIUS
 from gridlink.util.durable import write_whole
 from tests.apps.ocean import DAY
 from tests.apps.test_archive import dataset, start_archiver
@@ -29,6 +34,7 @@ from tests.apps.test_archive_histories import (
     rewind,
 )
 from tests.apps.test_what_an_edit_inherits import TWO_RANKS
+from tests.bindings import netcdf_files
 from tests.harness import gridlink_command, results, wait_until
 from tests.runs.test_edits import edit
 
@@ -207,3 +213,38 @@ def test_a_write_that_fails_leaves_no_draft(start_run, tmp_path):
     (folder := tmp_path / "store").mkdir()
     start_run(TWO_RANKS, up=False).spawn(write_past_a_limit, folder).result()
     assert not os.listdir(folder)
+
+
+def test_a_store_keeps_the_attributes_that_a_user_adds(start_run):
+    run = job(start_run(text("x = {}", '["x"]'), up=False), [0, 1], *ZARR)
+    group = zarr.open_group(path := run.dir / "archive/sea.zarr", mode="r+", use_consolidated=False)
+    group["x"].attrs["contact"] = group.attrs["contact"] = "me"
+    zarr.consolidate_metadata(path)
+    job(run, [2, 3], *ZARR)
+    store = opened(path)
+    assert (days(store.x), store.x.contact, store.contact) == ([0, 1, 2, 3], "me", "me")
+
+
+def archive_as_0_6_0_did():
+    Target.radius = lambda *_: EARTH_RADIUS
+    Place.keep_form = lambda _: None
+    handle = RunHandle(os.environ["GRIDLINK_RUN"])
+    archive(Consumer(handle, "archiver"), handle.path / "archive")
+
+
+@pytest.mark.parametrize("is_old", [False, True], ids=["", "as 0.6.0 began it"])
+def test_a_series_stays_on_the_sphere_that_it_was_begun_on(start_run, tmp_path, is_old):
+    radius, path = 6_371_229, tmp_path / "grid.nc"
+    area = netcdf_files.grid_of(4).area * radius**2
+    netcdf_files.dataset(area, "area", units="m2").to_netcdf(path)
+    own = f"""grids.own = {{ file = "{path}", area = "area", radius = {radius} }}
+inputs.sea = {{ from = "ocean.surface", grid = "own", areas = "model" }}"""
+    run = start_run(DAILY.format(ranks=1, archiver=own))
+    rank = run.spawn(archive_as_0_6_0_did) if is_old else start_archiver(run)
+    with run.join("ocean", grid=NO_LAND) as ocean:
+        put_daily(ocean, [0, 1])
+    rank.result(), run.down()
+    job(run, [2, 3])
+    files = map(xarray.load_dataset, run.dir.glob("archive/*.nc"))
+    wanted = area.sum() * (EARTH_RADIUS / radius if is_old else 1) ** 2
+    assert [float(each.cell_area.sum()) for each in files] == pytest.approx([wanted] * 4, 1e-9)

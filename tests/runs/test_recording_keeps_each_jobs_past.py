@@ -1,6 +1,7 @@
 """A replay gives each read what it had in the run, whatever later jobs or earlier lives did."""
 
 import os
+import shutil
 import signal
 
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 
 import gridlink
 from gridlink.client.offline.recording_file import RecordingFile
+from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.harness import cli, wait_until
 from tests.runs.test_edits import edit
 
@@ -136,3 +138,54 @@ def test_a_rank_that_wakes_after_a_rewind_changes_nothing(start_run, air, tmp_pa
     live = recorded_job(run.up(), air, 8, 24, value=100)
     old.resume(), old.wait()
     assert read(air(since=8), 8, 24) == live
+
+
+def rewind(run, to):
+    done = cli("rewind", "--dir", run.dir, "--to", to)
+    assert done.returncode == 0, done.stderr
+
+
+def remasked_job(run, air, begin, end, land):
+    done = cli("up", run.file, "--dir", run.dir, "--remask", "--simulate-machines")
+    assert done.returncode == 0, done.stderr
+    grid = gridlink.Grid.rectilinear(*EDGES, GRID.index >= land)
+    return recorded_job(run, air, begin, end, grid=grid)
+
+
+@pytest.mark.parametrize("way", ["rewind", "backup"])
+def test_an_abandoned_job_takes_its_coverage_with_it(start_run, air, tmp_path, way):
+    text = "storage.keep_checkpoints = 9" + TEXT.replace('reduce = "mean"', "lag = 8")
+    coast = gridlink.Grid.rectilinear(*EDGES, GRID.index >= 1)
+    recorded_job(run := start_run(text), air, 0, 16, grid=coast)
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    recorded_job(run.up(), air, 16, 24, grid=coast)
+    abandoned = remasked_job(run, air, 24, 32, 3)
+    rewind(run, 16) if way == "rewind" else restore(run, tmp_path)
+    live = remasked_job(run, air, 16, 32, 1)
+    assert read(air(since=24), 24, 32)[0] == live[0] != abandoned[0]
+
+
+def test_a_lagged_mean_keeps_its_windows_across_an_edit_of_the_period(start_run, air):
+    text = TEXT.replace("max_behind", "lag = 2, max_behind")
+    live = recorded_job(run := start_run(text), air, 0, 16)
+    edit(run, text.replace("{ every = 2", "{ every = 1")).up()
+    live += recorded_job(run, air, 16, 32)[1:]
+    assert read(air(), 0, 32) == live
+
+
+def test_an_edit_that_comes_sooner_after_a_backup_has_its_own_windows(start_run, air, tmp_path):
+    faster = TEXT.replace("{ every = 2", "{ every = 1")
+    recorded_job(run := start_run(TEXT), air, 0, 8)
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    recorded_job(run.up(), air, 8, 24)
+    live = recorded_job(edit(restore(run, tmp_path), faster).up(), air, 8, 24, value=100)
+    assert read(air(since=8), 8, 24) == live
+
+
+def test_a_damaged_window_is_not_guessed(start_run, air, tmp_path):
+    live, windows = recorded_job(start_run(TEXT), air, 0, 8), tmp_path / "tape/sea/windows"
+    windows.write_bytes(windows.read_bytes()[:-2] + b"??")
+    with pytest.raises(gridlink.DataLost, match="damaged"):
+        air().get("sea", 4)
+    windows.unlink()  # As 0.6.0 left it.
+    assert read(air(), 0, 8) == live

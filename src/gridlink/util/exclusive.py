@@ -9,10 +9,11 @@ from gridlink.errors import ConfigError
 
 
 @contextmanager
-def exclusively(lock: Path) -> Iterator[None]:
-    with open(lock, "ab") as file:
+def exclusively(lock: Path, shared: bool = False) -> Iterator[None]:
+    """Those who share it exclude only those who do not."""
+    with open(lock, "a+b") as file:
         try:
-            fcntl.flock(file, fcntl.LOCK_EX)
+            fcntl.flock(file, fcntl.LOCK_SH if shared else fcntl.LOCK_EX)
         except OSError as error:
             raise ConfigError(
                 f"Cannot lock {lock} ({error.strerror}), which taking back rewound files needs. "

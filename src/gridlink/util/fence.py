@@ -7,8 +7,10 @@ the system then fails whatever the earlier one tries.
 """
 
 import errno
+import fcntl
 import os
 import shutil
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -80,6 +82,26 @@ class Fence:
             raise
         self._has_opened = True
 
+    @contextmanager
+    def turn(self) -> Iterator[None]:
+        """A lock among those with a pass, which is lost with the pass.
+
+        Each locks a file in its own before it looks at the others', so of two, one sees the other.
+        Where files cannot be locked, nobody waits.
+        """
+        longest = 0.01
+        while True:
+            own = self._pass / f"{os.urandom(4).hex()}.turn"
+            with own.open("wb") as file:
+                if _locks(file.fileno(), fcntl.LOCK_EX) and not any(
+                    each != own and _is_locked(each) for each in self._pass.parent.glob("*/*.turn")
+                ):
+                    yield
+                    return own.unlink(missing_ok=True)
+            own.unlink()
+            time.sleep(longest * os.urandom(1)[0] / 255)
+            longest = min(2 * longest, 2)
+
     def _rivals(self) -> Iterator[tuple[Path, Life]]:
         for other in self._pass.parent.glob(f"{self._life.run}.*"):
             run, component, *numbers = other.name.split(".")[:-2]
@@ -103,10 +125,24 @@ def in_place(file: Path) -> Iterator[None]:
             mark.unlink()
 
 
+def _locks(descriptor: int, kind: int) -> bool:
+    try:
+        fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
+    return True
+
+
+def _is_locked(path: Path) -> bool:
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        return not _locks(file.fileno(), fcntl.LOCK_SH)
+    return False
+
+
 def _revoke(given: Path) -> None:
     """Ranks may do so side by side. A file that its owner may have open is replaced by a copy."""
     revoked = given.with_suffix(".revoked")
-    if revoked.exists():  # A refreshed backup may have both.
+    if given != revoked and revoked.exists():  # A refreshed backup may have both.
         _remove(given)
     with suppress(FileNotFoundError):
         given.rename(revoked)

@@ -138,7 +138,7 @@ class InputWriter:
         if not self.shares.bands:
             return
         place = self._place
-        self._add_to_stored(t, *self._parts(t, frame), again=frame.repeated)
+        self._add_to_stored(t, *self._parts(t, frame, is_past=True), again=frame.repeated)
         file = place.out / place.file_of(t)
         is_excused = self._is_guest or frame.repeated or place.stored.exist()
         if not (is_excused or file.name in place.steps.names()):
@@ -167,11 +167,11 @@ class InputWriter:
             for band, extents in parts:
                 place.stored.add(place.out / name, band, extents, layout, place.meaning.name, again)
 
-    def _parts(self, t: int, frame: Frame) -> tuple[_Parts, _Parts]:
+    def _parts(self, t: int, frame: Frame, is_past: bool = False) -> tuple[_Parts, _Parts]:
         """Of the read's file, and of the month's that it completes. Repeating this is harmless."""
         if self._found and order(self._found[-1]) >= order(self._place.file_of(t)):
             self._place.refuse_a_twins()
-        self._place.enter(t, frame.repeated)
+        self._place.enter(t, frame.repeated, is_past)
         own, *others = self.shares.bands
         parts = [self._part(t, own, frame), *(self._part(t, band, None) for band in others)]
         return [p for step, _ in parts for p in step], [p for _, month in parts for p in month]
@@ -209,7 +209,7 @@ class InputWriter:
             if is_same and not (is_kept or recounted):
                 return
             if not is_same:
-                place.months.take_back(place.months.names(place.month_of(t)))
+                place.take_back_months(t)
             del self._months[band]
             take_back(place.work, begin, band)
         else:
@@ -253,6 +253,7 @@ class InputWriter:
                 self._place.pass_fence()
                 self._place.check()
                 make_folder(self._place.work)
+                self._place.keep_form()
                 self._place.meaning.keep()
                 for month in chain.from_iterable(self._months.values()):
                     month.keep()

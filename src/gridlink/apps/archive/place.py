@@ -24,14 +24,15 @@ from gridlink.apps.archive.writers import Writers
 from gridlink.apps.archive.zarr_series import ZarrSeries
 from gridlink.dates import DAY, date_of, month_around
 from gridlink.errors import ConfigError, RunStopped
-from gridlink.spec import InputSpec, count_due, divides
+from gridlink.spec import Coupling, InputSpec, count_due, divides, inputs_of
 from gridlink.status import REWOUND
-from gridlink.util.durable import make_folder
+from gridlink.util.durable import make_folder, write_whole
 from gridlink.util.exclusive import exclusively
 from gridlink.util.fence import Fence
 
 log = logging.getLogger(__name__)
 HIDDEN = ".gridlink"
+_OWN_SPHERE = "own-sphere"
 Format = Literal["netcdf4", "netcdf3", "zarr"]
 
 
@@ -53,7 +54,9 @@ class Place:
             self._check_months()
         content, self.plain = self._content()
         target.refuse_mixed_components(strictly=not self.plain)
-        self.levels = level_names(self._work_folder(content), self.coupling)
+        self.levels = level_names(work := self._work_folder(content), self.coupling)
+        # In this order, since another rank may be writing them in the other.
+        target.has_own_sphere = not any(work.glob("*.meaning")) or (work / _OWN_SPHERE).exists()
         self.layout = Layout(self.run, target, self.plain, self.levels)
         self.content, self.format = content, format
         self._first: int | None = None
@@ -130,12 +133,14 @@ class Place:
         self.drafts.clear()
         if link.run_id:
             self._signatures.begin_life()
-        every = self.coupling.input.every
-        if self.cells and (writers.unheeded() or self._signatures.abandoned(every)):
+        if self.cells and (
+            writers.unheeded() or self._signatures.abandoned(self.coupling.input.every)
+        ):
             make_folder(writers.lock.parent)
             # Where files cannot be locked, a component can still go on from a backup.
             is_needed = writers.unheeded() or self.is_guest
-            with exclusively(writers.lock) if is_needed else nullcontext():
+            lock = exclusively(writers.lock, shared=True) if is_needed else nullcontext()
+            with lock, self._fence.turn():
                 self._leave_abandoned(unread)
 
     def _leave_abandoned(self, unread: int) -> None:
@@ -146,7 +151,9 @@ class Place:
         is_unknown = self.is_guest and None in abandoned.values()
         if is_unknown and not firsts and self.steps.names(self.file_of(unread)):
             raise self._another_runs()
-        if firsts := firsts + [first for first in abandoned.values() if first is not None]:
+        known = [first for first in abandoned.values() if first is not None]
+        # A component that makes all those reads again keeps their totals for as long as they agree.
+        if firsts := firsts + [first for first in known if self.is_guest or first < unread]:
             self._take_back(min(firsts))
         self._signatures.forget([*abandoned])
 
@@ -177,27 +184,37 @@ class Place:
         take_back(self.work, self.bounds(first)[0])
         self._writers.go_back(run, last)
 
+    def take_back_months(self, t: int) -> None:
+        """From that of this read on. Every rank may find cause to."""
+        with self._fence.turn():
+            self.months.take_back(self.months.names(self.month_of(t)))
+
     def refuse_a_twins(self) -> None:
         """Before files are taken back."""
         if self._signatures.are_a_twins():
             raise self._another_runs()
 
-    def enter(self, t: int, repeated: bool) -> None:
-        """Before this rank writes anything of that read."""
+    def enter(self, t: int, repeated: bool, is_past: bool = False) -> None:
+        """Before this rank writes anything of that read, which `is_past` for some other rank."""
         self.check()
         if not self._writers.enter(self._writers.run, t, repeated):
             raise self._another_runs()
         if not self.work.exists():  # It has been moved away.
             make_folder(self.work)
         if self._first is None or not self._writers.home_of(self._writers.run):
-            keep_level_names(self.work, self.levels)
-            is_open = self.coupling.window(t)[1] < self.bounds(t)[1]
+            self.keep_form()
+            is_open = ends_are_open(self.coupling)
             self._writers.describe(self.handle.folder_id, self.handle.path.resolve(), is_open)
             self._signatures.sign()
-            is_there = self.file_of(t) in self.steps.names()
-            self._first = t + self.coupling.input.every if is_there else t
-        if self.is_guest:
-            self._signatures.note(self._first, t)
+            is_past |= (self.is_guest or repeated) and self.file_of(t) in self.steps.names()
+            self._first = t + self.coupling.input.every if is_past else t
+        self._signatures.note(self._first, t)
+
+    def keep_form(self) -> None:
+        """What later jobs must write in the same way."""
+        keep_level_names(self.work, self.levels)
+        if self.target.has_own_sphere:
+            write_whole(self.work / _OWN_SPHERE, b"", 0o666)
 
     def check(self) -> None:
         """Raises if this rank may write here no more."""
@@ -221,11 +238,7 @@ class Place:
         )
 
     def bounds(self, t: int) -> tuple[int, int]:
-        """The model times that a read stands for. In a merge, each part has its own period."""
-        if not self.coupling.reduced:
-            return (self.coupling.window(t)[1],) * 2
-        parts = [p.stands_for(*p.window(t)) for p in self.coupling.each_part() if p.reduced]
-        return min(begin for begin, _ in parts), max(end for _, end in parts)
+        return _bounds(self.coupling, t)
 
     def number(self, t: int) -> int:
         """Of the read, among the digests."""
@@ -289,6 +302,25 @@ class Place:
         read = replace(read, vectors=(), **files)
         names = [named(read, digest)[:20] for digest in self.handle.lineage(grid)]
         return next((each for each in names if self._work_folder(each).exists()), names[0]), None
+
+
+def ends_are_open(coupling: Coupling) -> bool:
+    """Whether a file lacks the put at the end of its bounds."""
+    return coupling.window(coupling.first)[1] < _bounds(coupling, coupling.first)[1]
+
+
+def _bounds(coupling: Coupling, t: int) -> tuple[int, int]:
+    """The model times that a read stands for. In a merge, each part has its own period."""
+    if not coupling.reduced:
+        return (coupling.window(t)[1],) * 2
+    parts = [p.stands_for(*p.window(t)) for p in coupling.each_part() if p.reduced]
+    return min(begin for begin, _ in parts), max(end for _, end in parts)
+
+
+def before_edits(handle: RunHandle, component: str, name: str) -> list[Coupling]:
+    """An input in each earlier run file that is kept, and has it."""
+    runs = (run.components for run in handle.earlier_specs() if component in run.components)
+    return [found for each in runs if (found := inputs_of(each, component).get(name))]
 
 
 def _hash(token: str, read: InputSpec, digest: str) -> str:

@@ -23,6 +23,7 @@ from gridlink.errors import ConfigError, EndOfStream, PeerLost, PeerStalled, Tim
 from gridlink.status import RankStatus, Status
 from gridlink.util.durable import make_folder
 
+POSITIONS = "positions"
 _FIRST_LOOKS = 5.0
 """Seconds between looks at the status, until it has shown that the ranks share the folder."""
 
@@ -30,6 +31,11 @@ _FIRST_LOOKS = 5.0
 class _Position(msgspec.Struct):
     unread: dict[str, int] = {}
     ended: set[str] = set()
+
+
+def components_in(folder: Path) -> set[str]:
+    """Those of which some rank has left a sign or a position."""
+    return {file.name.split(".")[-2] for file in folder.glob("*.*.*")}
 
 
 class Ranks:

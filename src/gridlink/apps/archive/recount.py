@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from gridlink import Frame
 from gridlink.apps.archive.digests import Digests, digested_bands
 from gridlink.apps.archive.layout import Layout
-from gridlink.apps.archive.place import Place
+from gridlink.apps.archive.meaning import quantities as quantities_of
+from gridlink.apps.archive.place import Place, before_edits
 from gridlink.dates import month_around
 
 
@@ -19,7 +20,7 @@ def earlier_reads(place: Place, layout: Layout, t: int, cells: range) -> Iterato
     reach, quantities = place.bounds(t)[0], place.quantities(t)
     first, _ = month_around(place.run, reach)
     # Stored digests may come without quantities.
-    is_unedited = not place.coupling.input.original and len([*place.work.glob("*.meaning")]) == 1
+    is_unedited = _has_kept_its_fields(place) and len([*place.work.glob("*.meaning")]) == 1
     while reach > first:
         t -= place.coupling.input.every
         (begin, end), number = place.bounds(t), place.number(t)
@@ -40,3 +41,12 @@ def earlier_reads(place: Place, layout: Layout, t: int, cells: range) -> Iterato
             raise Uncountable
         yield layout.frame(t, record, cells)
         reach = begin
+
+
+def _has_kept_its_fields(place: Place) -> bool:
+    if not (now := place.coupling).input.original:
+        return True
+    earlier = before_edits(place.handle, now.consumer, now.name)
+    return len(earlier) == place.run.edits and all(
+        (was.fields, quantities_of(was)) == (now.fields, quantities_of(now)) for was in earlier
+    )

@@ -1,8 +1,8 @@
 """Which lives have written an input's files, and whether the run's folder remembers them.
 
-A folder that was restored from a backup, or copied, lacks what came after. A component then makes
-those reads again, and so finds the later files. A guest may attach past them, so it notes how far
-it has come, both here and in the run's folder.
+A folder that was restored from a backup, or copied, lacks what came after. The archiver may then
+go on past the reads that were abandoned, so each life notes how far it has come, both here and in
+the run's folder.
 """
 
 from pathlib import Path
@@ -26,7 +26,7 @@ class Signatures:
             self._file().touch()
 
     def note(self, first: int, last: int) -> None:
-        """Before a guest writes the read at `last`."""
+        """Before this life writes the read at `last`."""
         if self._life:
             lives.note_progress(self._handle.path, self._life, last)
             write_whole(self._file(), f"{first} {last}".encode(), 0o666)

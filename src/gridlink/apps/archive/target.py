@@ -26,6 +26,8 @@ class Target:
     """It waits for the producer to join, so it is called only where directions matter."""
     dried: Bools | None = None
     """Cells that the grid masks, though saved puts may have them."""
+    has_own_sphere: bool = True
+    """False for a series that was begun with the model's areas on the default sphere."""
 
     @cached_property
     def copies(self) -> Bools:
@@ -36,7 +38,7 @@ class Target:
         return copies
 
     def radius(self, areas: str) -> float:
-        return self.grid.radius if areas == "model" else EARTH_RADIUS
+        return self.grid.radius if areas == "model" and self.has_own_sphere else EARTH_RADIUS
 
     def area(self, areas: str) -> Floats:
         """In m², for an input with that setting."""

@@ -54,7 +54,7 @@ class Writers:
 
     @property
     def lock(self) -> Path:
-        """For taking files back. A frozen rank of an earlier history has another."""
+        """For taking files back. Ranks that have joined share it, and take turns by the fence."""
         return self._folder / f"{self.history}.lock"
 
     def describe(self, folder_id: str, path: Path, ends_are_open: bool) -> None:
@@ -70,9 +70,9 @@ class Writers:
             return [said.partition(" ")[::2]]
         return []
 
-    def ends_are_open(self) -> bool:
-        """Whether a file is known to lack the put at the end of its bounds."""
-        return (file := self._folder / "ends").exists() and file.read_bytes() == b"open"
+    def ends_are_open(self) -> bool | None:
+        """Whether a file lacks the put at the end of its bounds, if that was noted."""
+        return file.read_bytes() == b"open" if (file := self._folder / "ends").exists() else None
 
     def predecessors(self) -> list[Entry]:
         """Those of other runs, unless this one has taken over from them."""

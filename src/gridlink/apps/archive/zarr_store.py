@@ -28,6 +28,8 @@ _Cells = Mapping[tuple[str, ...], NDArray[np.bool_]]
 _TIMES = "time", "time_bnds"
 _TIMES_A_CHUNK = 1024
 _COUNT = "time/.zarray"
+_OPTIONAL = {"standard_name", "units", "comment", "positive", "bounds", "ancillary_variables"}
+"""Attributes that an edit may take away. Any other that a draft lacks was added by a user."""
 
 
 class ZarrStore:
@@ -79,7 +81,7 @@ class ZarrStore:
 
     def append(self, draft: Path) -> None:
         with dataset(draft) as source:
-            old, new = self._metadata(), _metadata_of(source)
+            new = _metadata_of(source, old := self._metadata())
             at = old[_COUNT]["shape"][0] if old else 0
             if not old:  # Otherwise a store that is moved just now would be made anew in part.
                 if self.obstacle(draft) or self._metadata():  # It was out of sight for a moment.
@@ -147,7 +149,7 @@ class ZarrStore:
 
     def _changed(self, source: netCDF4.Dataset, old: _Metadata) -> str:
         """A variable that would say something else of the stored records, if there is one."""
-        new = _metadata_of(source)
+        new = _metadata_of(source, old)
 
         def meaning(metadata: _Metadata, key: str) -> list[object]:
             array = metadata[f"{key}/.zarray"]
@@ -224,7 +226,8 @@ class ZarrStore:
         return dict(found) if _COUNT in found and found[_COUNT]["shape"][0] else {}
 
 
-def _metadata_of(source: netCDF4.Dataset) -> _Metadata:
+def _metadata_of(source: netCDF4.Dataset, old: _Metadata) -> _Metadata:
+    """With the attributes that users have added to the store."""
     metadata: _Metadata = {".zgroup": {"zarr_format": 2}, ".zattrs": source.__dict__}
     for key, variable in source.variables.items():
         labels = {name: np.asarray(label).tolist() for name, label in variable.__dict__.items()}
@@ -240,6 +243,10 @@ def _metadata_of(source: netCDF4.Dataset) -> _Metadata:
             "compressor": {"id": "zlib", "level": 1},
         }
         metadata[f"{key}/.zattrs"] = labels | {"_ARRAY_DIMENSIONS": list(variable.dimensions)}
+    for path in metadata.keys() & old.keys():
+        if path.endswith(".zattrs"):
+            added = {name: label for name, label in old[path].items() if name not in _OPTIONAL}
+            metadata[path] = added | metadata[path]
     return metadata
 
 

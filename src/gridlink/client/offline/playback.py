@@ -15,6 +15,7 @@ from gridlink.client.offline.recording_file import (
     PARTS,
     Sent,
     Track,
+    Windows,
     frame_layout,
     of_counted,
     with_recorded_repeats,
@@ -58,6 +59,7 @@ class Playback:
 
     def __init__(self, root: Path, coupling: Coupling, share: LocalCells, rank: int) -> None:
         self._rank, self._sent = rank, Sent(root, coupling)
+        self._windows = Windows(root, coupling)
         marked = with_recorded_repeats(root, coupling, share)
         self._knows_repeats = marked is not None
         self._areas = None if marked is None else budget_areas(coupling, marked)
@@ -134,9 +136,7 @@ class Playback:
             fields = {name: f for name, f in fields.items() if not self._is_later(whole[name])}
             if self.has_sources is None and any(fractions[name].any() for name in fields):
                 self.has_sources = True
-        return Frame(
-            t, self.coupling.window(t), fields, partial(copy_of, fractions), budgets, specs
-        )
+        return Frame(t, self._windows.at(t), fields, partial(copy_of, fractions), budgets, specs)
 
     def _unfilled(
         self, t: int, fields: Mapping[str, Field], fractions: Mapping[str, Floats]

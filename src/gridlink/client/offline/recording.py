@@ -15,7 +15,7 @@ from gridlink.config.coupling import Coupling, couplings, gets_of
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
-from gridlink.util.lives import begin_life, may_have_gone_on
+from gridlink.util.lives import begin_life, is_abandoned, may_have_gone_on
 from gridlink.wire.folder import RunFolder
 
 FORMAT = 2
@@ -129,6 +129,17 @@ def sign(path: Path, folder: RunFolder) -> None:
     """One rank does, so that no folder from before this job can take the recording over."""
     if life := begin_life(folder.path, _place(folder)):
         write_whole(path / ".life", life.encode(), BY_UMASK)
+
+
+def sign_part(part: Path, folder: RunFolder) -> None:
+    """A folder in the recording, so that a backup from before it was begun can disown it."""
+    if not any(part.glob("*.life")) and (life := begin_life(folder.path, _place(folder))):
+        write_whole(part / f"{life}.life", b"", BY_UMASK)
+
+
+def is_disowned(part: Path, folder: RunFolder) -> bool:
+    lives = [file.stem for file in part.glob("*.life")]
+    return bool(lives) and all(is_abandoned(folder.path, _place(folder), life) for life in lives)
 
 
 def _place(folder: RunFolder) -> str:

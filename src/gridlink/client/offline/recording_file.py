@@ -9,6 +9,7 @@
     INPUT+counted/          with a budget of extremes, the shares of the cells that counted in it
     INPUT+coverage@T/       the coverage for the reads from T on
     INPUT/sent              with a budget, what the producer sent
+    INPUT/windows           the first and last put in each read
 
 Frames have a fixed size and lie in order of time, so a restarted rank writes the same bytes to the
 same place. Each has a checksum, so one that was torn, misplaced or never written is not taken for
@@ -17,7 +18,7 @@ data.
 
 import os
 import shutil
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -122,12 +123,29 @@ def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) ->
             first = coupling.first_abandoned(min(unheeded))
             for file in files:
                 file.cut_off(first)
+            goes_on_at = min(unheeded) if coupling.checkpoint_every else first
             for part in coupling.each_part():
                 for since, folder in coverages(root, part.name).items():
-                    if since > first:
-                        make_folder(root / "rewound")
-                        folder.rename(unused(root / "rewound" / folder.name))
+                    if since > goes_on_at:
+                        _set_aside(folder)
         write_whole(note, b"%d" % len(rewinds), BY_UMASK)
+
+
+def take_back_coverages(root: Path, is_abandoned: Callable[[Path], bool]) -> None:
+    """Those of the jobs that followed a backup which has been restored."""
+
+    def abandoned() -> list[Path]:
+        return [*filter(is_abandoned, root.glob("*+coverage@*"))]
+
+    if abandoned():
+        with exclusively(root / ".lock"):
+            for folder in abandoned():
+                _set_aside(folder)
+
+
+def _set_aside(folder: Path) -> None:
+    make_folder(rewound := folder.parent / "rewound")
+    folder.rename(unused(rewound / folder.name))
 
 
 class RecordingFile:
@@ -405,6 +423,32 @@ class Sent(RecordingFile):
             name: np.full(self.layout[name].shape, np.nan if stored is None else stored[name])
             for name in self.layout.names or ()
         }
+
+
+class Windows(RecordingFile):
+    """One input's. Around an edit of periods, no one run file tells them."""
+
+    def __init__(self, root: Path, coupling: Coupling) -> None:
+        super().__init__(root / coupling.name / "windows", coupling, np.dtype([("puts", "<i8", 2)]))
+        self._coupling = coupling
+
+    def write(self, frame: Frame) -> None:
+        self.store(frame.time, np.array((frame.window,), self.layout))
+
+    def at(self, t: int) -> tuple[int, int]:
+        """A stored recording may have none."""
+        if (stored := self.read(t)) is not None:
+            return int(stored["puts"][0]), int(stored["puts"][1])
+        number, offset = self._place(t)
+        with suppress(FileNotFoundError), self._file(number).open("rb") as file:
+            if any(os.pread(file.fileno(), self._size, offset)):
+                text = f"The window at t={t} is damaged in {self.path}."
+                raise DataLost(text, self._coupling.producer, time=t)
+        return self._coupling.window(t)
+
+    def _abandoned(self, t: int, record: NDArray[np.void]) -> list[RecordingFile]:
+        """A window counts only with its frame."""
+        return []
 
 
 def frame_layout(coupling: Coupling, cells: int) -> np.dtype[np.void]:

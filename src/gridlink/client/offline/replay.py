@@ -24,14 +24,23 @@ from gridlink.client.offline.merges import (
     recorded_coverage,
 )
 from gridlink.client.offline.playback import Playback
-from gridlink.client.offline.recording import adopt, follow_edits, read_label, sign, write_label
+from gridlink.client.offline.recording import (
+    adopt,
+    follow_edits,
+    is_disowned,
+    read_label,
+    sign,
+    write_label,
+)
 from gridlink.client.offline.recording_file import (
     CountedTrack,
     Sent,
     Track,
+    Windows,
     end_of_frames,
     of_counted,
     take_back,
+    take_back_coverages,
 )
 from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.client.presence import fence_for
@@ -74,7 +83,7 @@ class RecordingLink(Link):
     def __init__(self, root: Path, who: str, own: Registration, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._root, self._who, self._shares = root, who, own.grids
-        self._files: dict[str, list[Track | Sent]] = {}
+        self._files: dict[str, list[Track | Sent | Windows]] = {}
         self._tracks: dict[str, Track] = {}
         self._began_at = self.restart_time
         self._noted: set[str] = set()
@@ -95,6 +104,7 @@ class RecordingLink(Link):
             sign(root, self.folder)
         if self.rewinds or (root / "history").exists():
             take_back(root, inputs.values(), self.rewinds)
+        take_back_coverages(root, partial(is_disowned, folder=self.folder))
         follow_edits(root, self.run, partial(end_of_frames, root))
         for name, coupling in inputs.items():
             share = self._shares[coupling.input.grid]
@@ -106,7 +116,9 @@ class RecordingLink(Link):
             if counted := of_counted(coupling):
                 files.append(CountedTrack.create(root, counted, share))
             self._tracks[name] = track = Track.create(root, coupling, share)
-            self._files[name] = [*files, track]  # The last vouches for the others.
+            self._files[name] = [*files, track]  # The track vouches for those before it.
+            if self.rank == BUDGET_RANK:
+                self._files[name].append(Windows(root, coupling))
 
     def _refuse_renamed_components(self, inputs: Mapping[str, Coupling]) -> None:
         """A replay names all its frames' components by the last run file."""
@@ -122,7 +134,8 @@ class RecordingLink(Link):
     def _coverage(self, input: str, coupling: Coupling) -> Floats:
         found, share = super()._coverage(input, coupling), self._shares[coupling.input.grid]
         since = self._began_at if self.spec.checkpoint_every else self.closed_at(input)
-        self._write(partial(record_coverage, self._fence.root, coupling, share, found, since))
+        root = self._fence.root
+        self._write(partial(record_coverage, root, coupling, share, found, since, self.folder))
         return found
 
     def get(
