@@ -12,6 +12,6 @@
 folder that the archiver leaves just after the rewind keeps them. No fix was tried: a cloned run has its original's identity, and would take back the
 original's files. tests/known_issues/test_archives_and_viewers.py shows it.
 
-**Cost.** 0.6.0 did not note whether a file holds the put at its end, so its file that ends at the cut moves too.
+**Cost.** 0.6.0 did not note whether a file holds the put at its end, so its guest's file that ends at the cut moves too (archive21/01).
 
 **Test.** `test_a_rewind_takes_back_the_files_of_an_input_that_is_then_renamed` in tests/apps/test_archive_follows_the_present_history.py.
