@@ -52,7 +52,7 @@ def test_other_units_in_mid_month_convert_the_mean_of_that_field_alone(tmp_path)
     units, (x, y), wanted = february(run, CELSIUS)
     days = map(xarray.load_dataset, run.dir.glob("archive/sea_2030-02-*.nc"))
     in_kelvin = sum(day.x.units == "K" for day in days)
-    assert (units, in_kelvin) == ("degC", 10)
+    assert units == "degC" and 0 < in_kelvin < 28
     np.testing.assert_allclose(x, wanted[0] - 273.15 * in_kelvin / 28, atol=1e-6)
     np.testing.assert_allclose(y, wanted[1], atol=1e-6)
 

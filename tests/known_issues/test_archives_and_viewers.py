@@ -1,9 +1,11 @@
 """Open bugs of the archiver, recordings and the viewer."""
 
 import re
+import shutil
 import sys
 from pathlib import Path
 
+from gridlink import DataLost
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_fences_replaced_ranks import frozen_in_taking_back
@@ -20,9 +22,11 @@ from tests.apps.test_archive_histories import (
 )
 from tests.apps.test_viewer_is_truthful import AIR, VIEWER
 from tests.harness import gridlink_command, wait_until
-from tests.known_issues.verdict import open_bug, promised
+from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.runs import test_recording_keeps_each_jobs_past as recordings
 from tests.runs.test_edits import edit
 
+air = recordings.air
 RENAMED = MEANS.replace("inputs.sea", "inputs.top")
 TWO_DAYS = """
 import gridlink
@@ -105,3 +109,16 @@ def test_an_input_that_returns_after_a_backup_keeps_no_day_that_0_6_0_wrote(star
     daily_job(edit(restore(run, tmp_path), RENAMED), [2, 3], *options, value=100).result()
     daily_job(edit(at_cut(run, 4), MEANS), [4, 5], *options, value=100).result()
     promised(means(out) == [0, 1, 104, 105], means(out))
+
+
+@open_bug("archive21-03-a-return-to-a-newer-backup")
+def test_a_return_to_a_newer_backup_replays_no_frame_of_a_trial(start_run, air, tmp_path):
+    run = start_run(recordings.TEXT)
+    recordings.recorded_job(run, air, 0, 8), back_up(run, tmp_path)
+    live = recordings.recorded_job(run.up(), air, 8, 16)
+    shutil.copytree(run.dir, tmp_path / "newer", symlinks=True)
+    recordings.recorded_job(restore(run, tmp_path).up(), air, 8, 16, value=100)
+    (tmp_path / "newer").rename(tmp_path / "backup")
+    recordings.recorded_job(restore(run, tmp_path).up(), air, 16, 24)
+    replayed = outcome(recordings.read, air(since=8), 8, 16)
+    promised(replayed == live or isinstance(replayed, DataLost), replayed)
