@@ -14,3 +14,6 @@ the gap. Without the second step, sums of records dated at noon would be accepte
 **Cost.** None to speak of.
 
 **Test.** tests/bindings/test_totals_and_means.py, `test_cdos_daily_sums_run_from_stamp_to_stamp`.
+
+**What is left.** A single such record has no gap to go by, and is still refused. That is open, and no fix was tried.
+tests/known_issues/test_replays_and_totals.py shows it.

@@ -14,3 +14,5 @@ feature.
 **Cost.** None.
 
 **Test.** `test_a_replay_is_refused`, in `tests/oasis/test_habits_of_models.py`.
+
+**What is left.** The replay itself is open, and no fix was tried. tests/known_issues/test_replays_and_totals.py shows it.

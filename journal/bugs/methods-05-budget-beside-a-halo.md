@@ -14,5 +14,6 @@
 
 **Test.** tests/runs/test_values_of_methods.py, `test_a_budget_counts_the_column_that_a_halo_repeats`.
 
-**What is left.** By reading, a replay on several ranks still goes by the lowest index, since its ranks do not know each
-other's halos.
+**What is left.** A replay on several ranks still goes by the lowest index, since its ranks do not know each
+other's halos. That is open, and no fix was tried: a recording would have to store them.
+tests/known_issues/test_replays_and_totals.py shows it.

@@ -19,7 +19,8 @@ map once more.
 **Test.** tests/plan/test_conserve_after_routing.py.
 
 **What is left.** A map that extrapolates only along a coast, or moves under 3% of any cell, gets the integral that
-`conservative` would give, as the manual says.
+`conservative` would give, as the manual says. So what it moves is deleted. That is open, and no further fix was tried.
+tests/known_issues/test_replays_and_totals.py shows it.
 
 **Weighed.** Aiming at all the linked sources' integral. That is wrong for a regional or masked target, whose rim's
 sources are linked but mostly lie outside it.
