@@ -83,7 +83,7 @@ def test_what_had_accumulated_is_no_total_in_the_units_of_a_rate(units, tmp_path
     [
         ("sub a.nc -timmean a.nc", [-1, 0]),
         ("-f nc -monsub /data/a -monmean /data/a", [-1, 0]),
-        ("div a -timsum a", [0, 1]),
+        ("div a -timsum a", [-1, 0]),
         ("runmean,3 a.nc", [-1, 2]),
     ],
 )
