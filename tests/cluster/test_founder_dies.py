@@ -5,6 +5,7 @@ import os
 import time
 
 import psutil
+import pytest
 
 from gridlink.cluster.store.embedded_etcd.process import ask_to_found
 from tests.cluster.seeds import eventually
@@ -22,7 +23,8 @@ def has_a_part(seeds, index):  # noqa: F811
     return False
 
 
-def test_the_emptied_seeds_do_not_go_on_from_a_part_of_the_records(seeds):  # noqa: F811
+@pytest.mark.parametrize("may_lag", [False, True])
+def test_the_emptied_seeds_do_not_go_on_from_a_part_of_the_records(seeds, may_lag):  # noqa: F811
     for value in (*(os.urandom(1 << 20) for _ in range(WRITES)), b"last"):
         seeds.write("key", value)
     assert seeds.read(2) == {"key": b"last"}
@@ -31,7 +33,7 @@ def test_the_emptied_seeds_do_not_go_on_from_a_part_of_the_records(seeds):  # no
         seeds.empty(index)
     seeds.start(0, 1, 2)
     eventually(lambda: "cannot resume" in seeds.log(2))
-    ask_to_found(seeds.disk(2) / "etcd", may_lag=False)
+    ask_to_found(seeds.disk(2) / "etcd", may_lag=may_lag)
     eventually(lambda: len(seeds.family(2)) == 3)
     founder = seeds.family(2)
     while not (has_a_part(seeds, 0) or has_a_part(seeds, 1)):

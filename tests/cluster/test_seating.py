@@ -95,6 +95,13 @@ def test_the_stores_word_undoes_hearsay_but_not_its_own_later_word():
     assert hearsay.own.seating == FIRST
 
 
+def test_an_earlier_seating_is_not_taken_on_hearsay():
+    hearsay = told(me := seed(1, has_records=False), later := moved(FIRST, "y", "ours"))
+    hearsay.hear([Rumour(FIRST, OURS, "there")], seed(2), me, 1)
+    hearsay.review(me, False, 1)
+    assert hearsay.own.seating == later
+
+
 def life_of(folder, started):
     """The others' addresses are not known, so that no member runs."""
     card = BrokerInfo(name="x", life=1, address="x:1", machine="x", started=started, identity=OURS)

@@ -33,6 +33,8 @@ class Cluster:
         self.brokers, self.domains = Membership(records), domains
         self.voters = Voters(self.view, self.brokers, records, lambda: self.seating, True)
         self.stopping = Stopping(self.view, records, self.brokers, Mock())
+        self.mute = set()
+        """The brokers whose members never come to vote."""
         self.all = [self.enlist(index) for index in range(len(domains))]
 
     def card(self, index, life=1, command="first"):
@@ -41,9 +43,13 @@ class Cluster:
         voter = Voter(name, name, index if index < 3 else None)
         return replace(card, voter=voter, domain=domain, share=f"{index}/6", command=command)
 
+    def health(self, card):
+        votes = card.name not in self.mute if self.seating.tenure(card.voter) else None
+        return Health(disk_free=1 << 40, votes=votes)
+
     def enlist(self, index, life=1):
         card = self.card(index, life)
-        health = Health(votes=bool(self.seating.tenure(card.voter)) or None)
+        health = self.health(card)
         broker = self.brokers.enlist(Mock(), m.RegisterBroker(card, {}, health, ""), 1)
         self.brokers.admit(broker)
         broker.stored = self.view.run.stopping
@@ -56,10 +62,11 @@ class Cluster:
             self.voters.review(True)
             before, live = self.seating, self.brokers.live()
             self.seating = live[0].peer.send.call_args.args[0].seating
+            if self.mute and self.seating == before:
+                break
             assert sum(a != b for a, b in zip(before.since, self.seating.since, strict=True)) == 1
             for broker in live:
-                tenure = self.seating.tenure(self.brokers.known[broker.holder.name].card.voter)
-                broker.health = Health(votes=bool(tenure) or None)
+                broker.health = self.health(self.brokers.known[broker.holder.name].card)
         return sorted(
             self.domains[b.holder.life % 10] for b in self.brokers.live() if b.health.votes
         )

@@ -8,7 +8,7 @@ import gridlink
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip, lone_etcd
-from tests.harness import PATIENCE, results, wait_until
+from tests.harness import PATIENCE, cli, results, wait_until
 from tests.launch import moved_voters
 from tests.launch.runs import coupled, free_seeds, start_machine
 from tests.launch.test_identity_apart import Job as Brokers
@@ -137,4 +137,26 @@ def test_a_run_in_which_0_6_0_replaced_a_voter_goes_on(start_run, tmp_path):
     assert voters(brokers.folder(4)) == {"m1", "m2", "m3"}
     with brokers.join("ocean") as ocean, brokers.join("air") as air:
         assert ocean.restart_time == 20
+        read(air, 0, 10)
+
+
+def test_a_seed_in_anothers_seat_votes_and_can_be_recovered_from(seeded):  # noqa: F811
+    folder = RunFolder(seeded.folder(4))
+    for index in 3, 0:
+        admin.drain(folder, f"m{index}")
+        assert seeded.brokers[index].wait() == 0
+    seeded.start(0)
+    back = seeded.brokers[0].pid, "up"
+    wait_until(lambda: back in [(b.pid, b.state) for b in admin.status(folder, PATIENCE).brokers])
+    admin.drain(folder, "m1")
+    assert seeded.brokers[1].wait() == 0
+    assert voters(folder.path, without=["m1"]) == {"m0", "m2", "m4"}
+    seeded.kill(0, 2, 4)
+    for index in 2, 4:
+        shutil.rmtree((disk := seeded.folder(index) / f"data/m{index}") / "etcd")
+        (disk / "voters.json").unlink()
+    seeded.start(*range(5))
+    recovery = cli("recover", "--dir", seeded.folder(0))
+    assert recovery.returncode == 0, recovery.stderr
+    with seeded.join("air") as air:
         read(air, 0, 10)

@@ -80,7 +80,7 @@ def settle(
 
 def refuse_new_host_name(folder: RunFolder, name: str) -> None:
     """For a broker that is named after its host. To adopt a disk might take another host's."""
-    if folder.data_dir(name).exists():
+    if folder.data_dir(name).exists() or folder.card(name):
         return
     for disk in sorted(folder.data_dir("").glob("*/")):
         if stamp.has_data(disk) and locks.holder(folder, disk.name) is None:

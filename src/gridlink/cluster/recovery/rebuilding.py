@@ -36,6 +36,8 @@ class Rebuilding:
         """By component."""
         self._stops: set[int] = set()
         """The generations in which a shard was written by a `down`."""
+        self._witnessed = 0
+        """The last generation that any shard has seen."""
 
     def add(
         self, kept: m.KeptRecords, disks: Iterable[DiskState], taken: m.TakenCheckpoints | None
@@ -53,7 +55,8 @@ class Rebuilding:
         voters = theirs.placements if is_same_run else {}
         for shard, new in (*voters.items(), *kept.placements.items()):
             known.placements[shard] = max(new, known.placements.get(shard, new), key=_age)
-        heard = (disk.witnessed for disk in disks if disk.witnessed)
+        heard = [disk.witnessed for disk in disks if disk.witnessed]
+        self._witnessed = max([self._witnessed, *(each.generation for each in heard)])
         self._stops |= {each.generation for each in heard if each.stopping}
         known.footprints |= kept.footprints
         for key, ended in kept.ended.items():
@@ -61,6 +64,18 @@ class Rebuilding:
         for component, rank, life, shard in kept.ranks:
             last = self._lives.get((component, rank), (0, ""))
             self._lives[component, rank] = max(last, (life, shard))
+
+    def finds_records(self, run: str) -> bool:
+        """If no broker has a copy, the voter's are taken, unless a shard has seen a later job."""
+        known, theirs = self._all, self._voters_view
+        if known.revision:
+            return True
+        if theirs.run.identity.run != run or theirs.run.generation < self._witnessed:
+            return False
+        footprints = theirs.encoded("footprint/")
+        known.run, known.components = theirs.run, theirs.components
+        self.add(m.KeptRecords(footprints=footprints), (), None)
+        return True
 
     def absent(self, present: Collection[str]) -> list[str]:
         """The last holders that have not come. Any of them may know of a later move."""

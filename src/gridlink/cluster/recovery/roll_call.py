@@ -97,7 +97,8 @@ class RollCall:
 
     def hear(self, peer: Peer, kept: m.KeptRecords) -> None:
         self._asked.discard(peer)
-        if (run := kept.run.identity.run) and (enlist := self.waiting.get(peer)):
+        if enlist := self.waiting.get(peer):
+            run = kept.run.identity.run or enlist.card.identity.run
             if run not in self._runs:
                 self._runs[run] = Rebuilding(self._view.spec, self._doubted)
             self._runs[run].add(kept, enlist.disks.values(), self._taken.get(peer))
@@ -127,7 +128,7 @@ class RollCall:
         if others:
             text = f"{card.name} and {others[0][1].name} have the disks of different runs."
             return Failure("ConfigError", f"{text} Start the wrong one with an empty folder.")
-        if not (rebuilding := self._runs.get(run)):
+        if not ((rebuilding := self._runs.get(run)) and rebuilding.finds_records(run)):
             text = "no broker has kept a copy of this run's records. Put a seed's folder back."
             return Failure("ConfigError", text)
         cards = {name: record.card for name, record in self._brokers.known.items()}

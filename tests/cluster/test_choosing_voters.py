@@ -1,0 +1,72 @@
+"""Who is given a seat, and what `recover` and a start make of a folder that lacks a part."""
+
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from gridlink import ConfigError
+from gridlink.cluster.recovery.roll_call import RollCall
+from gridlink.launch.broker_setup import refuse_new_host_name
+from gridlink.wire import messages as m
+from gridlink.wire import stamp
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.identity import Identity
+from gridlink.wire.records import ComponentRecord, RunRecord
+from gridlink.wire.report import Failure, Health
+from tests.cluster.test_seats_and_stops import Cluster
+from tests.runs.stories import pair
+
+
+def test_a_seed_takes_anothers_seat_if_nobody_else_is_free():
+    cluster = Cluster("abcd")
+    cluster.brokers.closed(cluster.all[0].peer)
+    assert cluster.settle(31) == [*"bcd"]
+    cluster.enlist(0, life=2)
+    cluster.brokers.closed(cluster.all[1].peer)
+    assert cluster.settle(31) == [*"acd"]
+
+
+def test_no_sound_voter_makes_way_for_a_machine_without_room_for_etcd():
+    cluster = Cluster("aabc")
+    cluster.all[3].health = Health(disk_free=50_000_000)
+    assert cluster.settle(5) == [*"aab"]
+
+
+def test_a_machine_that_never_came_to_vote_unseats_nobody_again():
+    cluster = Cluster("aabc")
+    cluster.mute = {"m3"}
+    cluster.settle(5)
+    assert cluster.settle(121) == [*"aab"]
+    assert cluster.settle(121) == [*"aab"] and cluster.seating.number == 2
+
+
+@pytest.mark.parametrize("missed_a_job", [False, True])
+def test_one_voters_records_are_enough_where_no_broker_has_a_copy(start_run, missed_a_job):
+    spec, cluster = start_run(pair(), up=False).spec, Cluster("a")
+    run = RunRecord(identity=Identity("run"), generation=1)
+    records = {f"component/{name}": ComponentRecord(checkpoint=30) for name in spec.components}
+    records["run"] = run
+    doubted = {key: msgpack.encode(value) for key, value in records.items()}
+    roll_call = RollCall(SimpleNamespace(spec=spec), cluster.brokers, True, Mock(doubted=doubted))
+    disks = {"m0": Mock(witnessed=Mock(generation=1 + missed_a_job, stopping=False))}
+    peer, card = Mock(), replace(cluster.card(0), identity=run.identity)
+    roll_call.hold(peer, m.RegisterBroker(card, disks, Health(), ""))
+    roll_call.hear(peer, m.KeptRecords())
+    rebuilt = roll_call.rebuilt(go_back=False)
+    if missed_a_job:
+        assert isinstance(rebuilt, Failure)
+    else:
+        assert {key: rebuilt[key] for key in records} == records
+
+
+def test_a_host_that_the_folder_knows_may_come_without_its_data(tmp_path, monkeypatch):
+    folder = RunFolder(tmp_path)
+    folder.data_dir("m1").mkdir(parents=True)
+    monkeypatch.setattr(stamp, "has_data", lambda _: True)
+    with pytest.raises(ConfigError, match="add --name m1"):
+        refuse_new_host_name(folder, "m0")
+    folder.post(Cluster("a").card(0))
+    refuse_new_host_name(folder, "m0")
