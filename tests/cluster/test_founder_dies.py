@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from gridlink.cluster.store.embedded_etcd.process import ask_to_found
+from gridlink.cluster.store.interface import IN_DOUBT, REPLACING
 from tests.cluster.seeds import eventually
 from tests.cluster.test_etcd_member import seeds, unstarted  # noqa: F401
 
@@ -47,4 +48,8 @@ def test_the_emptied_seeds_do_not_go_on_from_a_part_of_the_records(seeds, may_la
     seeds.start(2)
     seeds.serving(0, 1, 2)
     for index in range(3):
-        assert seeds.read(index) == {"key": b"last"}
+        records = seeds.read(index)
+        if may_lag:  # The founder marks them, and deposes the last coordinator.
+            assert records.pop(REPLACING) == IN_DOUBT
+            del records["leader"], records["pulse"]
+        assert records == {"key": b"last"}
