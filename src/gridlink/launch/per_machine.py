@@ -211,7 +211,8 @@ class PerMachineLauncher(Launcher):
         losses = super().losses(timeout)
         lost = [each for each in losses.absent if each.seconds >= self.run.lost]
         news = losses.generation, {each.card.life for each in lost}
-        if lost and news != self._weighed and not any(each.awaited for each in losses.absent):
+        has_other_cause = not losses.quorum or any(each.awaited for each in losses.absent)
+        if lost and news != self._weighed and not has_other_cause:
             status = admin.status(self.folder, self.run.lost)
             machines = {each.card.share: each.card.machine for each in lost}
             self._weighed = news

@@ -1,0 +1,17 @@
+# A job that had lost two voters blamed a missing spare
+
+`jobs21/09`
+
+**Found by** a developer (a model), as a fault test failed once under load. It came from the check for lost machines
+whose ranks have yet to join after a rewind.
+
+**How it showed.** The coordinator's machine said that no spare had taken a machine's place, though one stood by. The
+status, 75, was right.
+
+**Cause.** That check did not ask whether the coordinator could still write, and could come before the one that does.
+
+**Fix.** It applies only with a quorum.
+
+**Cost.** None.
+
+**Test.** `test_a_job_that_loses_two_voters_says_so_and_the_next_goes_on`, in `tests/launch/test_lost_shares.py`.
