@@ -10,7 +10,8 @@ status, 75, was right.
 
 **Cause.** That check did not ask whether the coordinator could still write, and could come before the one that does.
 
-**Fix.** It applies only with a quorum.
+**Fix.** It applies only with a quorum. The same test then showed a second race: the last seed could leave before a spare
+had counted its own 20 s, and the spare named no cause. It now says that they had had no coordinator.
 
 **Cost.** None.
 

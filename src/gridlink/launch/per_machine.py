@@ -55,6 +55,7 @@ _UNTOLD = (
     "the seeds are gone, and have not said whether the run did finish. The other machines' "
     "commands tell."
 )
+_HEADLESS = " Before the last left, they had no coordinator, which needs two of the three voters."
 _LEFT_BEHIND = f"The ranks here have finished, but {_UNTOLD}"
 
 
@@ -89,7 +90,7 @@ def stand_by(
         log.warning("No machine of %s can be replaced: it has no checkpoint_every.", name)
     me, end, vacancy, cut = 1 + secrets.randbits(62), EndWatch(folder), None, None
     end.start()
-    quorum = QuorumWatch(folder, end, run.lost)
+    quorum, is_unanswered = QuorumWatch(folder, end, run.lost), False
     with suppress(RunStopped):
         vacancy = admin.standby(folder, me, START_TIMEOUT + run.lost, unused=unused)
         cut = admin.begin_job(folder, length, False, run.lost) if length and not vacancy else 0
@@ -97,14 +98,17 @@ def stand_by(
         offer = partial(admin.standby, folder, me, run.lost, unused=unused)
         while not vacancy and end.wait(_STANDBY_SECONDS) is None:
             try:
-                vacancy = ask(offer, 0, quorum.check)
+                vacancy, is_unanswered = ask(offer, 0, quorum.check), False
             except Timeout as error:
                 if not any(map(_listens, folder.manifest().seeds)):
                     break
                 log.warning("%s", error)
+                is_unanswered = True
     if not vacancy:
         if (finished := end.wait(_LONGEST_REST)) is None:
-            raise MachineLost(f"This spare was not needed, but {_UNTOLD}")
+            raise MachineLost(
+                f"This spare was not needed, but {_UNTOLD}{_HEADLESS * is_unanswered}"
+            )
         if not finished:
             raise (MachineLost if end.lost else RunStopped)(_UNFINISHED)
         if end.unsaved:
