@@ -15,3 +15,6 @@ reads.
 **Cost.** A survey for each batch of exits. A rank that stops before `link.run.end` must close its link.
 
 **Test.** `test_a_crash_that_a_pipe_hides_is_restarted`, in `tests/launch/test_what_counts_as_finished.py`.
+
+**Still open** in a run with no end: a rank that is killed behind a pipe looks like one that chose to stop, and the job
+gives 0. No fix was tried. tests/known_issues/test_kills_behind_a_pipe.py shows it.

@@ -13,3 +13,6 @@
 **Cost.** None known.
 
 **Test.** `test_a_cloned_volume_is_not_a_second_mount`, in tests/cluster/test_seats_and_stops.py.
+
+**Still open** for an exported clone. No fix was tried. tests/known_issues/test_clones_and_leftovers.py shows it with a
+faked table of mounts, not with a file server.

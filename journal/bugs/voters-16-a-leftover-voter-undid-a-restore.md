@@ -18,3 +18,6 @@ The coordinator's word undoes hearsay.
 
 One restored voter that is alone with the leftover for those 20 s still follows it. That is, byte for byte, a voter that
 has missed a job.
+
+**That case is still open.** The other two restored voters then follow too, and the model restarts from the undone job's
+checkpoint. No fix was tried. tests/known_issues/test_clones_and_leftovers.py shows it.
