@@ -34,6 +34,7 @@ describes today's system.
 - [What a rank keeps, and for how long it counts](what-a-rank-keeps.md)
 - [Bindings: a library compiled on first use](bindings.md)
 - [A library in OASIS's place](oasis.md)
+- [`lost` counts only time without progress](waits-that-advance.md)
 
 ## Storage
 
@@ -53,6 +54,8 @@ describes today's system.
 - [A rank that cannot reach a holder](rank-detours.md)
 - [Jobs that lose more than one spare covers](lost-nodes.md)
 - [Recovering together](recovering-together.md)
+- [A cut holds the puts that earlier gets need](a-cut-holds-the-puts-it-needs.md)
+- [In a run that rewinds by itself, nothing after the last cut is final](nothing-after-the-cut-is-final.md)
 
 ## The coordinator
 
@@ -62,6 +65,7 @@ describes today's system.
 - [Rebuilding the coordinator's records](rebuilding-the-records.md)
 - [Voters that are not the seeds](moving-voters.md)
 - [What supervisors say of ranks goes only to their holders](ended-lives-by-shard.md)
+- [One way to move a voter's seat](one-way-to-move-a-seat.md)
 
 ## Launching and security
 
@@ -72,6 +76,8 @@ describes today's system.
 - [A rank loads its modules from one file](module-cache.md)
 - [Keeping the token from a stranger's listener](the-token.md)
 - [TLS](tls.md)
+- [For durability, a scheduler's job is one machine](a-job-is-one-machine.md)
+- [A launched rank is running, finished or missing](running-finished-or-missing.md)
 
 ## Schedules and scale
 
@@ -119,6 +125,7 @@ describes today's system.
 - [What forcing files and labelled arrays say about themselves](what-files-say.md)
 - [Ask about forcing dates, do not guess](asking-about-dates.md)
 - [The forcing fixes on real files](forcing-on-real-files.md)
+- [Fencing a replaced rank out of an archive or a recording](fencing-files.md)
 
 ## Earlier releases
 

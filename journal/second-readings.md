@@ -250,3 +250,28 @@ These too were only read.
 | `test_strays_in_a_map.py` | As strict. The grid that was refused is now taken, and must get the map's values in every cell |
 | Five tests in `tests/launch/` whose status 1 became 75 | Changed on purpose. Each case still demands one status |
 | `test_rebuilt_records.py` | The same demands, with `--go-back`. Two tests recover without it, and a new one checks the refusal |
+
+## The fixes of 0.7.0
+
+Independent testers (models), who had written none of these changes, read each. Most were not run with their rule taken out.
+
+| Test or script | Verdict |
+| --- | --- |
+| The script of `outside/04` | The old one waited in its own close. The new one has the same verdict, and was run: it fails on 0.6.0, and holds here |
+| `test_token_stays_secret.py`, and three tests of the viewer's page | Outdated by the design. Every check of values and refusals stays |
+| `tests/chaos/nemesis.py`, `_finish` | A wait that renewed with progress passed a run that only crawls, and was taken back. It is now as strict as before, but for `--halvard --hasty`, which has 260 s for 120 |
+| `test_replays_after_a_power_cut.py`, `test_digest_comes_first.py`, and the chaos models and checker | Stricter: the old ones pinned the serving of a differing replay |
+| `test_put_ahead_of_a_cut.py`, `simulator/test_between.py`, `between_model.py`, `test_inexact_after_a_power_cut.py`, `test_detaching.py` | Outdated with deferred checkpoints. The new test of `wait=False` does not show that the put returns early |
+| `simulator/test_together.py` | Accepted, but no case there shows any more that `needs_rewind` is needed alone |
+| `launch/test_between_puts.py` | Accepted, but one row met another refusal than before |
+| The script of `history/06` | The old one demanded that day 31 be served as day 35. The new one demands the refusal |
+| Two tests of `test_slurm_losses.py`, and one of `test_absent_holders.py` | They demanded losses that syncing prevents. The `together` cases keep the old assertions |
+| `test_what_a_crash_is_blamed_on.py` | The old one demanded `jobs/13`'s loss. The new one missed slow crashes, which were [a bug](bugs/README.md) (`jobs21/02`) |
+| K32, K33, and a rank that crashes after `detach()` | Agreed, by reading, to be no bugs |
+| `test_totals_of_0_4_0_through_cdo.py` | Stricter: it checks the total, not a warning |
+| `test_rebuilt_records.py`, `test_voters.py`, `test_seating.py`, and the scripts of `voters/12`, `13` and `17` | As strict, with `--go-back`. `test_founder_dies.py` did not take `recover`'s own path |
+| The chaos run's choice of voters | Right, but its wait for three votes keeps a fault from meeting a move of the round before |
+| Seven tests of the archive | Each asserted a bug's behaviour. Two had become weaker, and were made strict again |
+| `test_frames.py`, `test_large_frames.py`, `test_guests.py`, `test_initial.py` | The last three had become weaker, and now assert that no memory is shared |
+| Three tests of forcing, and two of OASIS | Outdated by the fixes, and as strict |
+| The script of `tools20/04` | Its lock no longer exists. The new trigger is within the same step |

@@ -1,27 +1,36 @@
 # Bugs
 
-Each note says how a bug showed, its cause, and its fix. [Known issues](../../docs/known-issues.md) lists those that are open.
+Each note says how a bug showed, its cause, and its fix. [Known issues](../../README.md#known-issues) lists those that are open.
 
 - [A broker that was killed during the start ended the job](a-broker-killed-during-the-start-ended-the-job.md)
 - [A call failed before `lost` had passed, after its shard had moved](a-call-failed-early-after-moves.md)
 - [A call went on after a signal's handler had closed its link](a-call-went-on-after-a-handler-had-closed-its-link.md)
+- [After a rewind, a checkpoint asked for a get from before the cut](a-checkpoint-before-the-first-get-between-puts.md)
 - [A checkpoint did not wait out a stall of the disks](a-checkpoint-did-not-wait-out-a-stall.md)
+- [A checkpoint returned with nothing saved](a-checkpoint-returned-unsaved.md)
 - [Another shard acted on a close after the rank had joined again](a-close-outlived-the-next-join.md)
 - [A dead rank's last cursor made its read count](a-cursor-outlived-its-rank.md)
 - [A former holder's old disk hid the digests after a power cut](a-former-holder-hid-the-digests.md)
 - [A frozen rank passed for dead after a short outage](a-frozen-rank-passed-for-dead-after-a-short-outage.md)
 - [A get after a take-back was not synced](a-get-after-a-take-back-was-not-synced.md)
+- [A restarted rank could skip one get between puts](a-get-between-puts-could-be-skipped.md)
 - [A get spun for ever at the limit of open files](a-get-spun-at-the-limit-of-open-files.md)
 - [A get that raised had already filled its arrays](a-get-that-raised-had-filled-its-arrays.md)
-- [A replay that differs after a power cut is served](a-mismatching-replay-is-served.md)
 - [A large piece passed for a silent broker](a-large-piece-passed-for-silence.md)
 - [A late coordinator disowned a copy that `down` had counted](a-late-coordinator-disowned-a-copy.md)
+- [A replay that differed raised `ValueError`](a-mismatch-was-explained-from-released-pages.md)
+- [A replay that differs after a power cut is served](a-mismatching-replay-is-served.md)
+- [A model that gained checkpoints and `replay = "rewind"` in one edit could not join](a-model-that-gains-checkpoints-is-sent-to-the-beginning.md)
 - [A first poll, or a put on its way, completed a deadlock](a-poll-or-a-put-on-its-way-completed-a-deadlock.md)
+- [A power cut forgets which reads were made (half open)](a-power-cut-forgets-which-reads-were-made.md)
+- [A put ahead was read, lost and replaced](a-put-ahead-was-read-and-lost.md)
 - [A rank that nobody read cost the run its cuts](a-rank-that-nobody-read-cost-the-run-its-cuts.md)
 - [A replaced rank that was cut off finished its poll](a-replaced-rank-finished-its-poll.md)
 - [The ranks of a guest that was run again began at different steps](a-second-guest-of-several-ranks-was-torn.md)
+- [A shard keeps returning to a machine whose link is saturated](a-shard-keeps-returning-to-a-saturated-link.md)
 - [A rank with a short watchdog never followed a failover](a-short-watchdog-never-followed-a-failover.md)
 - [A simulated rank waited for detached peers](a-simulated-rank-waited-for-detached-peers.md)
+- [A mere stop let a replay through that could not be compared](a-stop-forgave-a-replay-that-cannot-be-compared.md)
 - [A Zarr store took edited areas for its old records](a-store-took-edited-areas-for-its-old-records.md)
 - [A test stopped the run before its archiver had joined](a-test-stopped-the-run-before-its-archiver-had-joined.md)
 - [A wait that failed counted as the rank's own stall](a-wait-that-failed-counted-as-a-stall.md)
@@ -29,10 +38,63 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A withdrawn checkpoint, or a call of `coverage`, completed a deadlock](a-withdrawn-checkpoint-or-coverage-completed-a-deadlock.md)
 - [`DataLost` advised a restart that could not help](advice-for-a-shard-with-no-disk.md)
 - [An interrupt passed for a malformed message](an-interrupt-passed-for-a-malformed-message.md)
+- [After `--remask`, `latest` crashed until the next put](archive-01-latest-crashes-after-remask.md)
+- [A full disk crashed the compressor](archive-02-full-disk-crashes.md)
+- [After an edit of units, the advised new folder failed too](archive-03-new-store-refuses-a-read.md)
+- [A replay skipped every read before an edit of the producer's period](archive-04-replay-skips-reads.md)
+- [An edit relabelled a store's earlier records](archive-05-store-is-relabelled.md)
+- [A field that was not read renamed an archived field's levels](archive-06-unread-field-renames-levels.md)
+- [After a restore, a month that was read whole had no mean](archive-07-backup-loses-a-month.md)
+- [The monthly mean of a total kept no sum](archive-08-month-of-a-total.md)
+- [A rewind left the abandoned files of a renamed input](archive-09-files-of-a-renamed-input.md)
+- [`--region` was refused across a repeated column](archive-10-region-on-a-cyclic-grid.md)
+- [An edit of a period dropped the totals of earlier cuts](archive-11-edit-drops-totals.md)
+- [Archiver ranks took each other's old close for the end](archive-12-ranks-end-each-other.md)
+- [CDO's means of snapshots were held half a month late](archive-13-cdo-means-of-snapshots.md)
+- [Monthly totals were put every day](archive-14-monthly-totals-put-daily.md)
+- [CDO's daily sums were refused](archive-15-cdo-daily-sums.md)
+- [A region got the whole globe's strays](archive-16-region-gathers-strays.md)
+- [After a restore, a month vanished if one rank's cells were unchanged](archive-17-month-lost-beside-an-unchanged-rank.md)
+- [Half-written chunks took the room that was freed](archive-18-scraps-fill-freed-room.md)
+- [A replay gave the first job the last job's coverage](archive-19-replay-has-a-later-coverage.md)
+- [A replaced archiver woke, and cut days out of a Zarr store](archive-20-woken-rank-cuts-a-store.md)
+- [Unlabelled monthly means came half a month early](archive-21-unlabelled-means.md)
+- [A `missing_value` that marked nothing was ignored](archive-22-unheeded-missing-value.md)
+- [After a restore, a guest's archive kept abandoned days](archive-23-guest-mixes-histories.md)
+- [After an edit of the period, `latest` misdated a put](archive-24-latest-misdates-a-put.md)
+- [Monthly totals were refused under a yearly cycle](archive-25-cycled-monthly-totals.md)
+- [`initial` refused the producer's name for a converted field](archive-26-initial-under-the-producers-name.md)
+- [A replaced archiver woke, and wrote old totals](archive-27-woken-rank-spoils-totals.md)
+- [The last held record was put once more](archive-28-last-record-held-too-long.md)
 - [Under `run.end`, the archiver left out its last day in silence](archive-last-day-under-run-end.md)
+- [A rewind took back a valid day and month of a removed input](archive21-01-a-valid-day-taken-back.md)
+- [A model's input of the same name spared a removed input's abandoned files](archive21-02-a-models-input-spared-abandoned-files.md)
+- [A return to a newer backup kept a trial's days](archive21-03-a-return-to-a-newer-backup.md)
+- [A replay gave lagged reads false windows after an edit](archive21-04-false-windows-of-lagged-reads.md)
+- [After a restored backup, a replay had an abandoned job's coverage and windows](archive21-05-coverage-and-windows-after-a-backup.md)
+- [The upgrade changed `cell_area` in mid-series](archive21-06-an-upgrade-changed-the-areas.md)
+- [An edit of `ranks` barred the recount of days that 0.6.0 wrote](archive21-07-an-edit-of-ranks-barred-the-recount.md)
+- [A rewind kept the abandoned coverage of a lagged input](archive21-08-abandoned-coverage-of-a-lagged-input.md)
+- [An input that returned after a restored backup averaged abandoned days](archive21-09-an-input-returns-after-a-backup.md)
+- [An attribute that a user added split a Zarr store](archive21-10-a-users-attribute-split-a-store.md)
+- [A rank that froze while it took files back blocked its replacement](archive21-11-a-frozen-rank-kept-the-lock.md)
+- [A revocation that was cut short left a frozen recorder its open file](archive21-lead-a-revocation-cut-short.md)
+- [All ranks cut the monthly store at once](archive21-lead-all-ranks-cut-the-monthly-store.md)
 - [An archiver whose ranks shared no folder waited for ever](archiver-without-a-shared-folder.md)
 - [A rewind kept half of the put ahead of its cut, or lacked it](between-put-ahead-of-a-cut.md)
 - [Restarts of a reader between puts](between-restarts-under-harsh-faults.md)
+- [A distributed tensor was put as uninitialised memory](calls-01-tensor-without-memory.md)
+- [`sys.exit(0)` kept `detach_on_close` from detaching](calls-02-exit-0-voids-detach-on-close.md)
+- [A kept frame took the next step's values](calls-03-kept-frame.md)
+- [Polls of several inputs missed a dead producer](calls-04-polls-miss-a-dead-producer.md)
+- [A model in a plug-in could not start](calls-05-model-in-a-plug-in.md)
+- [Polls of a second missed a deadlock](calls-06-polls-miss-a-deadlock.md)
+- [`closed_at` took a crash for a close](calls-07-closed-at-takes-a-crash-for-a-close.md)
+- [With a full home, ranks ran the code from before a patch](calls-08-stale-modules.md)
+- [An error named another reader's step](calls-09-another-readers-step.md)
+- [A crash was blamed on an error that had been caught](calls-10-crash-blamed-on-a-caught-error.md)
+- [A polling thread kept the link](calls-11-polling-thread-keeps-the-link.md)
+- [A close in `finally` cost a read](calls-12-close-in-finally-costs-a-read.md)
 - [A half-made read gets both weights if no shard has a plan](changeover-04-no-stored-plan.md)
 - [A map that is now refused cannot be mended without a shared folder](changeover-08-refused-map-without-a-shared-folder.md)
 - [A merge's parts change over at different reads](changeover-09-parts-of-a-merge.md)
@@ -85,6 +147,17 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A read from an `initial` file ignores `fill`](clients13-07-initial-ignores-fill.md)
 - [Vectors of an `initial` file were turned twice](clients13-08-initial-vectors-turned-twice.md)
 - [Four bugs of forcing files](clients13-forcing.md)
+- [A Fortran `STOP` left half-new restart files](clients20-01-stop-leaves-half-new-files.md)
+- [Under `gridlink run`, an OASIS model waited for ever](clients20-02-hung-partner.md)
+- [A finished OASIS model was run a second time](clients20-03-finished-model-run-twice.md)
+- [Under Slurm, only ranks with cells had seats](clients20-04-seats-for-coupling-ranks.md)
+- [The rehearsal ignored Slurm's layout](clients20-05-rehearsal-ignores-slurm.md)
+- [A viewer that stayed withheld the restart files](clients20-06-staying-viewer-withholds-files.md)
+- [A stand-in stopped reading at its last put](clients20-07-stand-in-stops-reading.md)
+- [A replaced rank woke, and wrote an abandoned frame into a recording](clients20-08-woken-recorder.md)
+- [An OASIS job asked for a next one, which was refused](clients20-09-oasis-job-asks-for-next.md)
+- [Replaying an OASIS model blamed its namcouple](clients20-10-oasis-replay.md)
+- [A stand-in does not wait for a partner's next segment](clients20-11-stand-in-never-reads-again.md)
 - [A rank killed late in a recorded, C or Fortran get never received that read](clients3-01-03-work-after-the-read.md)
 - [Cells filled by "nearest" got another day's values](clients3-02-filled-cells-taken-for-land.md)
 - [Days were lost when the archiver changed its folder, and the job exited with 0](clients3-02-new-folder-loses-days.md)
@@ -171,6 +244,34 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A second power cut forgot a lost step's first version](core9-05-second-power-cut-forgets-the-first-version.md)
 - [Asking where one input goes on let a put past another's `max_behind`](credit-for-a-question.md)
 - [Credit from a consumer's close outlived its return](credit-outlived-a-close.md)
+- [A chain served day 31 as day 35](cuts-01-chain-serves-a-put-made-days-early.md)
+- [A model that led by many cuts had dropped the one that was needed](cuts-02-leading-model-dropped-its-cut.md)
+- [A rewind to before a detach ended the run for good](cuts-03-rewind-passes-a-detach.md)
+- [A finished reader kept an abandoned history](cuts-04-finished-reader-keeps-an-abandoned-history.md)
+- [The closing put waited for a lagged reader that had finished](cuts-05-closing-put-held-by-a-finished-reader.md)
+- [A rank that no model held back dropped the coming cuts](cuts-06-free-rank-dropped-its-cut.md)
+- [A model with a log of its own was never rewound](cuts-07-no-rewind-for-a-model-with-its-own-log.md)
+- [Under `together`, one read held two lives of a model](cuts-08-one-read-from-two-lives.md)
+- [A rewind ended a guest archiver with status 0](cuts-09-rewind-ends-a-guest-archiver.md)
+- [A rewind kept a put that was half of each life](cuts-10-rewind-keeps-a-put-of-two-lives.md)
+- [An archiver with checkpoints left the run with no cut](cuts-11-archiver-leaves-no-cut.md)
+- [A job of a year was to end between two cuts](cuts-12-yearly-job-ends-between-cuts.md)
+- [Crashes days apart passed for one that recurs](cuts-13-crashes-days-apart-pass-for-one.md)
+- [A checkpoint counted, and the detach before it did not](cuts-14-checkpoint-counts-but-not-its-detach.md)
+- [A seed that came back as the job ended failed it](cuts-15-a-late-seed-failed-the-job.md)
+- [A reader that had left was started again by a much later rewind](cuts-16-finished-reader-started-again.md)
+- [Each job of a chain began with the day before's flux](cuts-17-chain-serves-yesterdays-flux.md)
+- [`rewind` did not name the broker that it waited for](cuts-18-rewind-did-not-name-the-absent-broker.md)
+- [After `run.end` was raised, day 45 was still served as day 59](cuts21-01-raised-end-serves-a-guess.md)
+- [One crash at a run's end refused its repeated closing put](cuts21-02-repeated-closing-put-refused.md)
+- [A run whose closing put was a guess may keep no cut to go on from (open)](cuts21-03-finished-run-cannot-be-extended.md)
+- [A stand-in put a period early, and deadlocked the run](cuts21-04-stand-in-puts-early.md)
+- [Dropping `replay = "rewind"` at a stop lost reads](cuts21-05-dropping-rewind-loses-reads.md)
+- [A model that puts at each step's end failed in its second job](cuts21-06-put-at-the-steps-end-not-due.md)
+- [A guest archiver that has finished keeps an abandoned history (open)](cuts21-07-finished-guest-keeps-an-abandoned-history.md)
+- [A reader that had detached and computed on was dropped from its chain](cuts21-08-detached-reader-never-started-again.md)
+- [After one model had finished, an exact model's crash rewound everything](cuts21-09-exact-crash-rewinds-everything.md)
+- [The upgrade stopped a sound chain with a `"hold"` reader](cuts21-10-upgrade-stops-a-sound-chain.md)
 - [`Grid.lon` showed a damaged copy of a large grid](damaged-copy-of-a-grid.md)
 - [An old disk beside a log with one rotten step passed for the whole shard](disks3-01-old-disk-beside-a-rotten-step.md)
 - [A given-up broker that woke made its machine end healthy ranks](disks3-02-given-up-broker-fails-the-run.md)
@@ -206,6 +307,15 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A rank over land left the last days of a job half written](edits2-04-07-land-rank-stays-behind.md)
 - [An edit after a job of 0.4.0 failed the archiver](edits2-05-drafts-without-a-header.md)
 - [An archiver that was put back failed on its old drafts](edits2-06-returning-archiver.md)
+- [A live copy into an earlier backup was refused at every start](edits21-02-refreshed-live-backup.md)
+- [A live copy never started if a checkpoint that was no cut fell between its steps and its records](edits21-03-live-copy-over-a-checkpoint-that-is-no-cut.md)
+- [Mending gave a copy's records a checkpoint that its steps lacked](edits21-04-mended-copy-names-a-checkpoint-that-it-lacks.md)
+- [After `--remask`, a regional consumer could not get its last read again](edits21-05-remask-releases-the-last-read.md)
+- [With `--region`, an archiver's grid file was refused under another path](edits21-06-renamed-grid-file-is-refused.md)
+- [Another `--region` with no `--grid` passed `check`, and ended the job](edits21-07-another-region-ends-the-job.md)
+- [`gridlink down` on a live copy made every start fail](edits21-08-down-on-a-copy.md)
+- [A slow copy forgot the one cut that all its steps reached](edits21-09-slow-copy-forgets-its-cut.md)
+- [A rewind to an edit's cut gave a reader's faster rank its finished reads again](edits21-10-rewind-to-an-edit-repeats-reads.md)
 - [A new input with `initial` began at the run's beginning](edits7-01-new-input-with-initial.md)
 - [Removing an input's `vectors` changed reads that had been made](edits7-02-removed-vectors.md)
 - [A model that puts at the end of its step was to restart past an unread read](edits7-03-gained-checkpoints-past-a-read.md)
@@ -237,7 +347,69 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A spare does not replace a machine that is dead from the start](faults-09-node-dead-from-the-start.md)
 - [A component that had finished was started again on a lost node](finished-component-on-a-lost-node.md)
 - [A machine whose broker was given up raced the end of the run](given-up-machine-raced-the-end-of-the-run.md)
+- [Polls ended a healthy run with `Deadlock`](guards21-01-false-deadlock-of-polls.md)
+- [guards21/02: a link in the run's folder kept a job from stopping](guards21-02-a-link-kept-a-job-from-stopping.md)
+- [A thread with short polls never got a turn](guards21-03-short-polls-get-no-turn.md)
+- [guards21/04: a neighbour's nested brackets crashed `up`](guards21-04-a-neighbours-nested-manifest.md)
+- [A put in transit raised `NotSaved`](guards21-05-put-in-transit.md)
+- [A shard went back to a disk that was still slow](guards21-lead-shard-returns-to-a-slow-disk.md)
+- [A rewind to before a detach ended the run for good](history-01-rewind-passes-a-detach.md)
+- [A finished reader kept an abandoned history](history-02-finished-reader-keeps-an-abandoned-history.md)
+- [A model that led by many cuts had dropped the one that was needed](history-03-leading-model-dropped-its-cut.md)
+- [A rank that no model held back dropped the coming cuts](history-04-free-rank-dropped-its-cut.md)
+- [`replay = "rewind"` could rewind without end](history-05-rewinds-without-end.md)
+- [A chain failed in its second job, on the put that the manual asked for](history-06-chain-fails-on-its-closing-put.md)
+- [A finished archiver kept an abandoned history](history-07-finished-archiver-keeps-an-abandoned-history.md)
+- [A rewind ended a guest archiver with status 0](history-08-rewind-ends-a-guest-archiver.md)
+- [The closing put waited for a lagged reader that had finished](history-09-closing-put-held-by-a-finished-reader.md)
+- [A close at the end of a `--for` job counted as early](history-10-close-at-a-jobs-end.md)
+- [A rewind repeated reads between puts that it had not forgotten](history-11-rewind-repeats-reads-between-puts.md)
+- [A failover forgot a detached rank's held put](history-12-held-put-forgotten.md)
 - [An interrupt could be swallowed, or replaced by another error](interrupts-that-were-swallowed-or-replaced.md)
+- [`down` on an old folder stopped another run](jobs-01-an-old-folder-stopped-another-run.md)
+- [A `--share` job without one of its machines never ended](jobs-02-share-that-never-comes.md)
+- [A `--share` job never ended if a rank exited without joining](jobs-03-rank-that-never-joins.md)
+- [`replay = "rewind"` could rewind without end](jobs-04-rewinds-without-end.md)
+- [Crashes at two steps passed for one that recurs](jobs-05-two-crashes-pass-for-one.md)
+- [`scancel --signal=USR1` killed Gridlink's own components](jobs-06-usr1-kills-own-components.md)
+- [`scancel` ended the brokers before `down`](jobs-07-scancel-ends-the-brokers-first.md)
+- [A job idled without its brokers after SIGTERM](jobs-08-job-idles-without-brokers.md)
+- [A killed `broker --share` command hung every machine](jobs-09-killed-share-command.md)
+- [A lost node's lock ended the chain](jobs-10-lost-nodes-lock-ends-the-chain.md)
+- [A requeued job met its first node's lock](jobs-11-first-nodes-lock-ends-the-chain.md)
+- [Dead ranks of a launcher that hung were never restarted](jobs-12-dead-ranks-of-a-live-launcher.md)
+- [One rank's crash detached its siblings for good](jobs-13-siblings-crash-detaches-a-rank.md)
+- [A crash behind a pipe counted as a finish](jobs-14-aborted-rank-counts-as-finished.md)
+- [A close of the last job ended a stream in the next](jobs-15-an-old-close-ended-a-stream.md)
+- [A killed job's end outlived it](jobs-16-a-killed-jobs-end-outlived-it.md)
+- [One loss in a job's first second ended it](jobs-17-a-loss-as-a-job-resumed.md)
+- [A machine's next command joined the job that was stopping](jobs-18-the-next-command-joined-the-old-job.md)
+- [A brief outage as the brokers started ended the job](jobs-19-outage-at-the-start.md)
+- [Under Slurm, SIGKILL reached only `srun`](jobs-20-sigkill-misses-slurms-ranks.md)
+- [`mpirun` allowed its ranks a second after SIGTERM, and not ten](jobs-21-mpirun-cuts-the-grace-short.md)
+- [A job whose first node was set down was not requeued](jobs-22-first-node-set-down.md)
+- [A stalled file system ended a job if a rank exited meanwhile](jobs-23-stall-at-a-ranks-exit.md)
+- [One killed `srun` took both copies](jobs-24-one-srun-takes-both-copies.md)
+- [Under Slurm, a crash passed for SIGTERM](jobs-25-crash-passes-for-sigterm.md)
+- [A node's shutdown passed for the run's end](jobs-26-shutdown-passes-for-the-end.md)
+- [A detached reader stopped a chain that advanced](jobs-27-detached-reader-stops-a-chain.md)
+- [A power cut of Slurm's first node lost every put since the last checkpoint](jobs-28-first-node-takes-every-put.md)
+- [A lagged reader that simply ended failed its job](jobs21-01-lagged-reader-fails-its-job.md)
+- [A slow crash detached a reader for good](jobs21-02-slow-crash-detaches.md)
+- [A close in `finally` and a pipe hid a crash, and its steps were dropped](jobs21-03-finally-behind-a-pipe.md)
+- [One rare input hid a killed reader](jobs21-04-rare-input-hides-a-kill.md)
+- [A generator that had read everything failed its job](jobs21-05-generator-fails-its-job.md)
+- [Each early close under a launcher stalls the producer](jobs21-06-early-closes-stall.md)
+- [A node's shutdown detached a reader, and the job gave 0](jobs21-07-shutdown-detaches-a-reader.md)
+- [A healthy Slurm job ended for a node that was back](jobs21-08-node-that-came-back.md)
+- [A job that had lost two voters blamed a missing spare](jobs21-09-lost-quorum-blamed-on-a-machine.md)
+- [`gridlink report` took damaged files as they were](k26-damaged-report-files.md)
+- [A job without a first coordinator, or a holder after a power cut, did not ask for a next one](k34-waits-for-a-first-coordinator.md)
+- [A broker's long turn passes for its death](k35-long-turns.md)
+- [A full-size chaos run was called hung](k57-chaos-run-called-hung.md)
+- [A retimed sum was counted again after a rewind](k63-sum-counted-twice-after-an-undo.md)
+- [The upgrade changed over to weights that lose a total](k69-upgrade-loses-totals.md)
+- [A chain of `--share` jobs that got nowhere was never stopped](k72-futile-chain-of-shares.md)
 - [A close dropped unread steps, though no put followed it](known-01-a-close-drops-steps-with-no-put.md)
 - [`recover` took complete checkpoints back](known-02-recover-loses-checkpoints.md)
 - [Two seeds with old disks took a checkpoint back](known-05-two-old-seeds.md)
@@ -255,6 +427,23 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A full disk gave a joining model `ConfigError`](known-39-full-disk-refuses-a-component.md)
 - [The token went to whatever listened at a dead broker's port](known-46-the-token-goes-to-a-stranger.md)
 - [A starved broker was now and then never named](known-59-a-starved-broker-is-acquitted.md)
+- [A rank's sign was removed while its earlier life counted as running](known-75-sign-removed-too-soon.md)
+- [A full disk ended the run through its output](lab-01-full-disk-ends-the-run-through-its-log.md)
+- [A disk that another writer filled crashed the archiver](lab-02-nearly-full-disk-crashes.md)
+- [A job that outlived its terminal exited with 1](lab-03-closed-terminal-fails-a-job.md)
+- [Another `--grid` for the archiver or viewer passed `check`, and ended the job](lab-04-grid-in-a-command.md)
+- [A guest was told that a later job completes its last day](lab-05-guest-is-promised-a-day.md)
+- [A job deleted the user's folders whose names began with `before-edit-`](lab-06-job-deletes-users-folders.md)
+- [A stand-in wanted the files of past jobs](lab-07-files-of-past-jobs.md)
+- [A stand-in omitted its job's checkpoint](lab-08-stand-in-omits-the-checkpoint.md)
+- [A stand-in could not follow a model whose grid was made in code](lab-09-stand-in-after-a-grid-in-code.md)
+- [Status blamed a model for a full disk](lab-10-full-disk-blamed-on-a-model.md)
+- [A viewer of the run file that stays bars the next job](lab-11-a-staying-viewer-bars-the-next-job.md)
+- [Unread output stopped the supervisor](lab-12-unread-output-stops-the-supervisor.md)
+- [A copied ensemble member wrote into the control's archive](lab-13-copy-takes-the-archive.md)
+- [After a rewind, a run could be neither edited nor branched](lab-14-rewind-does-not-level-readers.md)
+- [After a cancelled job, an archiver's last read counted as unwritten](lab-15-cancelled-job-bars-an-edit.md)
+- [On a full disk, `rewind` gave a traceback, and an edit blamed the run file](lab-16-full-disk-garbles-messages.md)
 - [An archiver's rank over land reported a day as lost](land-rank-reports-a-false-loss.md)
 - [The last day of 0.4.0's rank over land had no totals](last11-03-a-land-rank-s-last-day-had-no-totals.md)
 - [A half-removed draft passed for a lost day](last12-draft-half-removed.md)
@@ -301,18 +490,74 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [An archived mean lacked the cells that dried during it](level-05-archive-lacks-dried-cells.md)
 - [A saved mean was too small in partly valid cells, once its window had one put](level-06-mean-scaled-to-one-put.md)
 - [A consumer without checkpoints silently missed puts when its mean lengthened](level-07-puts-skipped-without-checkpoints.md)
+- [A crash during a move stalled the shard for an hour](lines-01-lender-indexes-for-each-blob.md)
 - [Two threads could read one rank's socket](lines-01-two-readers-of-one-socket.md)
+- [Puts gave up while a backlog was copied](lines-02-puts-give-up-during-a-copy.md)
+- [A put failed while one holder spilled](lines-03-put-during-a-spill.md)
+- [A checkpoint failed on one slower disk](lines-04-checkpoint-on-one-slower-disk.md)
+- [Steps that had been read kept their memory](lines-05-read-steps-keep-their-pages.md)
+- [A restart during a spill left a mean unfolded](lines-06-window-never-folded.md)
+- [A new holder did not go round a partition to its lender](lines-07-no-way-round-to-a-lender.md)
+- [Kept means were copied before the puts](lines-08-kept-means-copied-first.md)
+- [Joins failed while a resumed run read its disk](lines-09-join-during-the-disk-check.md)
 - [`conserve = "add"` dropped an integral that no cell could take](methods-01-add-drops-an-integral.md)
+- [A total became a flux by the wrong radius](methods-01-radius-of-the-model.md)
+- [Some directions turned the long way](methods-02-more-directions.md)
 - [A remask was refused to ranks that give their own corners and have halos](methods-02-remask-refused-to-halos.md)
 - [A producer's failed plan of a budget stood until the next epoch](methods-03-failed-budget-plan-stood.md)
+- [A reduced grid is refused if one rank's rows all line up](methods-03-reduced-grid-in-bands.md)
+- [An input with a map, `conserve` and `budget` could not be read](methods-04-conserve-with-a-budget.md)
+- [A budget left out the column that a halo repeats](methods-05-budget-beside-a-halo.md)
+- [After `--remask`, a lagged read through a map lost the cells that were masked now](methods-06-remask-through-a-map.md)
+- [A fraction was read-only on a rank without cells](methods-07-read-only-fraction.md)
+- [`conserve` deleted what a runoff map had moved](methods-08-conserve-after-a-runoff-map.md)
+- [A total was not copied between equal reduced grids](methods-09-total-between-equal-grids.md)
 - [Near took a rank that it had dropped for dead](near-took-a-rank-that-it-dropped-for-dead.md)
 - [A get refused views that 0.4.0 filled rightly](numbers-01-whole-views-were-refused.md)
 - [`KELVIN` was refused in a Turkish locale](numbers-02-units-in-a-turkish-locale.md)
 - [A get into a memmap changed the array that its mask was made from](numbers-03-a-lent-mask-on-mapped-values.md)
 - [A rank whose halo differs from its owner's cells was refused after an edit](numbers-04-halos-refused-after-an-edit.md)
 - [oasis/01: a model fails after `MPI_Finalize`, and the restart files are new](oasis-01-failure-after-finalize.md)
+- [Computed weights differ from OASIS's in some cells](oasis-02-weights-differ.md)
+- [A job that withheld its restart files exited with 0](oasis-03-early-end-and-write-restart.md)
+- [Two entries with one restart variable kept the earlier put](oasis-04-restart-variable-of-two-entries.md)
 - [One passing error ended a rank's progress thread](one-error-ended-the-progress-thread.md)
 - [Open bugs that have no file of their own](open.md)
+- [A backup that was refreshed after an edit could not be restored](operator-01-refreshed-backup-is-lost.md)
+- [A copy of a live run could never start if a checkpoint was completed meanwhile](operator-02-live-copy-refused-for-ever.md)
+- [Undoing an edit gave finished reads again, unmarked](operator-03-undo-repeats-reads.md)
+- [A saved mean was served with a window that was not its own](operator-04-retimed-mean-false-window.md)
+- [A moved experiment could not be rewound past an edit](operator-05-moved-experiment-cannot-rewind.md)
+- [An edit of a period or lag dropped the step on which a consumer had died](operator-06-edit-drops-a-read-in-doubt.md)
+- [A backup from before a rewind was refused by its archive](operator-07-backup-is-refused.md)
+- [After a rewind, an added archiver refused its own files](operator-08-added-archiver-refuses-its-files.md)
+- [An edit of units blanked a month](operator-09-units-blank-a-month.md)
+- [Under `--remask`, a consumer's new cells were missing, and its open mean was wrong](operator-10-new-cells-without-their-steps.md)
+- [One detached rank made a run without cuts refuse every edit](operator-11-detached-rank-blocks-edits.md)
+- [After the upgrade from 0.5.0, no consumer with `strays` could join](operator-12-upgrade-refuses-strays.md)
+- [After an edit of a period and a rewind, the `initial` file answered reads in mid-run](operator-13-initial-file-in-mid-run.md)
+- [After `--remask` and a rewind, a mean lacked cells that its new puts had](operator-14-reopened-mean-lacks-cells.md)
+- [`check` called an interrupted edit damage](operator-15-interrupted-edit-called-damage.md)
+- [A rewind repeated reads between puts that it had not forgotten](operator-16-rewind-repeats-reads-between-puts.md)
+- [A rewind to an edit's cut undid one rank's detach](operator-17-rewind-undoes-a-detach.md)
+- [outside/01: the viewer's page sent the token to whoever took its port](outside-01-the-page-sends-the-token.md)
+- [outside/02: a run adopted another user's folder and token](outside-02-another-users-folder.md)
+- [outside/03: a linked data folder was open to all](outside-03-linked-data-folders.md)
+- [outside/04: one call without the token froze a broker](outside-04-a-stranger-freezes-a-broker.md)
+- [The lowest allowed releases did not work](outside-05-lowest-versions.md)
+- [outside/06: mpirun was sent to a folder that another user could make first](outside-06-mpirun-s-folder.md)
+- [Small files crashed the archiver on a full disk](outside-07-small-files-on-a-full-disk.md)
+- [outside/08: a neighbour's named pipe hung `up`](outside-08-a-neighbours-manifest.md)
+- [No get could fill a tensor under numpy before 2.2.5](outside-09-tensor-under-older-numpy.md)
+- [No broker started at idle priority](outside-10-idle-priority.md)
+- [An edit made the saved fields readable by all](outside-11-edit-opens-saved-fields.md)
+- [An edit and a power cut emptied both copies of a cut](outside-12-edit-moves-steps-unsynced.md)
+- [outside/13: a listener at a dead seed's port got in once the seed was back](outside-13-a-held-call-is-relayed.md)
+- [outside/14: a rank never closed a caller that did not greet it](outside-14-a-silent-caller-of-a-rank.md)
+- [A large grid kept its old mask when a link led to another file](outside-15-relinked-mask-ignored.md)
+- [Half-written chunks used up a quota of files](outside-16-scraps-use-up-inodes.md)
+- [Another map of the same size and date was ignored](outside-17-replaced-map-ignored.md)
+- [Some names of a run's folder hung or crashed it](outside-18-folder-names.md)
 - [A checkpoint that later calls overtook](overtaken-checkpoint.md)
 - [The archiver added cm/s to m/s as it turned a vector](parts10-09-components-of-unlike-units.md)
 - [Slips of the last fixes to archives and wider masks](parts10-slips-of-the-fixes-to-archives.md)
@@ -341,6 +586,38 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [`down` succeeded while a seed had erased its records](power-02-down-while-a-seed-rejoined.md)
 - [A second lost disk, beside a learner, left no coordinator](power-03-second-loss-beside-a-learner.md)
 - [Property tests drew other examples in each run](property-tests-drew-other-examples-in-each-run.md)
+- [A model's grid replaced the user's masks](psmile-01-grid-files-overwritten.md)
+- [A restart file went to another model's folder](psmile-02-restart-file-in-another-folder.md)
+- [An associate name for a section moved the wrong cells](psmile-03-associate-moves-wrong-cells.md)
+- [An OASIS model that aborted with the code 0 counted as finished](psmile-04-abort-with-0-counts-as-finished.md)
+- [The last rank's copy of a whole grid replaced the root's](psmile-05-last-ranks-grid-stands.md)
+- [Corners past a pole spoiled `SCRIPR CONSERV` everywhere](psmile-06-corners-past-a-pole.md)
+- [`SCRIPR`'s bins were ignored](psmile-07-bins-ignored.md)
+- [`BILINEAR` blended a region's east and west edges](psmile-08-seam-across-a-region.md)
+- [A map under its older name was passed over](psmile-09-older-map-name.md)
+- [A rank that was left out of the coupling hung the job](psmile-10-left-out-rank-counts.md)
+- [`CONSERV` added up two different fields](psmile-11-conserv-mixes-sums.md)
+- [Some ways of typing `LAG` meant the opposite here](psmile-12-lag-read-otherwise.md)
+- [`areas = "model"` left out `areas.nc`](psmile-13-areas-nc-left-out.md)
+- [`OUTPUT` and `INPUT` ended a job that stepped over a time](psmile-14-output-steps-over.md)
+- [An uncoupled component's calls ended the job](psmile-15-uncoupled-calls.md)
+- [Undoing a replacement overwrote files that were copied in since](psmile-16-undo-overwrites-brought-files.md)
+- [`LOCCUNIF` gave half of a river to a repeated column](psmile-17-river-to-repeated-column.md)
+- [`oasis_def_var` on a rank that does not couple ended the job](psmile-18-def-var-on-idle-rank.md)
+- [`INPUT` read the first of two records with one time](psmile-19-input-time-twice.md)
+- [A model that failed through `oasis_terminate` could not restart](psmile-20-terminate-detaches-a-failing-model.md)
+- [A store without `.zmetadata` was written over](public-01-store-without-its-summary.md)
+- [New levels overwrote a store's depths](public-02-depths-are-overwritten.md)
+- [An edit of `from` renamed earlier records](public-03-standard-name-is-overwritten.md)
+- [An added field gave a series two axes of levels](public-04-added-field-renames-levels.md)
+- [`patch` flattened a slope at a row on the pole](public-05-patch-at-a-pole.md)
+- [The stand-in interpolated totals](public-06-totals-were-interpolated.md)
+- [Monthly totals were refused under a yearly cycle](public-07-cycled-monthly-totals.md)
+- [Unlabelled monthly means came half a month early](public-08-unlabelled-means.md)
+- [A daily climatology was refused for its 28 February](public-09-daily-climatology.md)
+- [A climatology of snapshots was refused](public-10-climatology-of-snapshots.md)
+- [A steady direction of -20 was put as 340 between records](public-11-signed-directions.md)
+- [Two rivers' month was no mean of their days](public-12-month-of-two-rivers.md)
 - [A guest that died inside `attach` held the producers for `stalled`](record-02-a-guest-dies-as-it-attaches.md)
 - [A poll was held by a rank that it did not need](record-03-poll-held-by-unrelated-rank.md)
 - [A poll never learnt that its producer was dead](record-04-poll-never-learns-of-a-death.md)
@@ -356,6 +633,14 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A slow consumer kept its backlog in its own memory](record-17-backlog-in-the-consumer.md)
 - [A wait for a closed rank had no end](record-18-a-closed-rank-ends-a-chain-of-waits.md)
 - [`next_time` called a saved put unsaved](record-19-next-time-denies-a-saved-put.md)
+- [An exit that was heard after a rewind ended a chain](record2-01-late-exit-after-a-rewind.md)
+- [A rewind did not go round a partition](record2-02-rewind-in-a-partition.md)
+- [After a rewind, a job did not notice a lost machine](record2-03-rewind-hides-a-lost-machine.md)
+- [Slow syncs deposed every coordinator](record2-04-slow-syncs-deposed-every-coordinator.md)
+- [An archiver did not go round a partition](record2-05-archiver-in-a-partition.md)
+- [A link that was down between two voters failed a finished run](record2-06-a-link-between-voters-failed-a-finished-run.md)
+- [A short pause during the stop ended a chain](record2-07-a-pause-during-the-stop-ended-a-chain.md)
+- [A recorded rank without cells crashed at a repeated read](recording-01-rank-without-cells.md)
 - [A recording's label showed every component's env](recording-label-holds-env.md)
 - [After `recover`, a join was never answered](recover-gives-a-life-twice.md)
 - [After `recover`, a rank joined another shard](recovered-rank-in-another-shard.md)
@@ -382,6 +667,15 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [Set-up of thousands of inputs made brokers pass for dead](scale-02-set-up-passes-for-dead.md)
 - [The simulator rotted both holders' disks in a move, and demanded success](simulator-rotted-both-disks-in-a-move.md)
 - [Six slips of the fixes to closes, guests and lifelines](six-slips-of-the-fixes-to-closes-guests-and-lifelines.md)
+- [Closed links kept their memory](size-01-closed-links-pile-up.md)
+- [Time means made a failover outlast `lost`](size-02-means-outlast-lost.md)
+- [A resumed job failed while a lost disk was refilled](size-03-refill-outlasts-lost.md)
+- [Joins failed while a resumed run read its disk](size-04-join-during-the-disk-check.md)
+- [A large read in transit gave `PeerLost`](size-05-read-in-transit.md)
+- [A checkpoint failed on one slower disk](size-06-checkpoint-on-one-slower-disk.md)
+- [A guest on a slow link ended the run](size-07-slow-guest-ends-the-run.md)
+- [A rank gave up in the middle of its answer](size-08-rank-gives-up-amid-its-answer.md)
+- [A broker that was still writing could be killed](size-lead-writer-killed.md)
 - [Polls that were seconds apart failed twenty times too late](spaced-polls-failed-far-too-late.md)
 - [A broker at its limit of open files lost a rank's puts](specs-01-a-segment-that-never-arrived.md)
 - [10⁶ was read as 106](specs-02-superscript-power.md)
@@ -440,6 +734,16 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [Gained vectors gave one field's values under another's name](tools13-09-gained-vectors-mix-up-fields.md)
 - [An old field's offset was added after `normalize = "cell"`](tools13-10-old-offset-after-normalize.md)
 - [With no supervisor, a close outlived a power cut](tools13-11-a-close-outlived-a-power-cut-under-up.md)
+- [Another `run.name` on one machine shifted that rank's cells](tools20-01-run-name-shifts-cells.md)
+- [A refreshed backup repeated an old rewind](tools20-02-old-rewind-is-repeated.md)
+- [Long after a restore, a moved run was refused its archive](tools20-03-old-restore-bars-a-moved-run.md)
+- [A frozen archiver's lock held up its successor](tools20-04-frozen-lock.md)
+- [A run on a cloned volume kept its identity](tools20-05-a-cloned-volume-kept-the-run-id.md)
+- [A drained machine exited with 0 after a rewind](tools20-06-drained-machine-misses-a-rewind.md)
+- [A spare restarted a model that takes no checkpoints](tools20-07-spare-restarts-a-model-without-checkpoints.md)
+- [With the files on tape, a branch took a live run's archive](tools20-08-other-run-ousts-an-archiver.md)
+- [A rewind detached a component that had taken a detached one's name](tools20-09-rewind-detaches-a-namesake.md)
+- [A branch replaced an empty private folder with one that all could read](tools20-10-branch-opens-a-private-folder.md)
 - [An edit forgot what a power cut had taken](tools3-01-edit-forgets-what-a-power-cut-took.md)
 - [A second edit gave a model the archiver's quantity](tools4-01-second-edit-after-an-archiver.md)
 - [Saved reads were lost when kept weights were replaced](tools4-02-replaced-weights-lose-reads.md)
@@ -520,6 +824,13 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A period with a decimal point was not kept with its unit](values2-decimal-period.md)
 - [Frozen lakes passed for zeros over land](values2-frozen-lakes.md)
 - [Seasons from `cdo yseasmean` were a month late or more](values2-seasons-from-cdo.md)
+- [A mean in CDO's history shifted snapshots](values21-01-side-operand-in-the-history.md)
+- [A flux in watts was taken for a total](values21-02-watts-taken-for-a-total.md)
+- [A later job held its first mean](values21-03-later-job-held-its-first-mean.md)
+- [`SCRIPR`'s fill ignored the bins](values21-04-fill-ignored-the-bins.md)
+- [`conserve` refused a second-order map](values21-05-conserve-refused-second-order.md)
+- [`conserve` refused a map to a much finer grid](values21-06-conserve-refused-a-finer-grid.md)
+- [CDO's mean of totals was put as their sum](values21-07-mean-of-totals.md)
 - [A climatology of two years or two days was half a cycle off](values3-01-climatology-of-two-cycles.md)
 - [A held record was refused where the spacing grew to a day](values3-02-record-held-for-a-day.md)
 - [A scratch mask was refused](values3-03-scratch-mask.md)
@@ -546,9 +857,39 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../do
 - [A held record of an 8-day product was refused each January](values7-05-held-eight-day-record.md)
 - [A rank read ahead of a mask that was about to widen](values7-06-reads-ahead-of-a-wider-mask.md)
 - [After a rewind the viewer showed the abandoned history as live](viewer-01-abandoned-snapshots.md)
+- [The page showed a rewound run as finished](viewer-01-rewound-run-passes-for-finished.md)
+- [A component's page did not tell of the crash that ended it](viewer-02-failure-passes-for-a-stop.md)
 - [The viewer's numbers ran into their units, and lost their differences](viewer-02-misleading-numbers.md)
 - [The viewer logged a new job as losses, and ringed a cell that had recovered](viewer-03-false-losses-and-rings.md)
+- [Recovering together left the page on abandoned values](viewer-03-page-stays-on-abandoned-values.md)
+- [A dropped field takes all of a staying viewer's snapshots with it](viewer-04-a-dropped-field-takes-all-snapshots.md)
+- [A frozen model's card says that it runs at its old speed](viewer-05-a-frozen-model-keeps-its-speed.md)
+- [A mean of three monthly puts reads as one of two months](viewer-06-three-months-read-as-two.md)
 - [A job waited `timeouts.stalled` for a quorum that it had lost](voter-lost-beside-a-learner.md)
+- [With the user's etcd, a `--share` run never started](voters-01-own-etcd-hung-a-shared-run.md)
+- [`recover` said that a running seed did not answer](voters-02-recover-refused-a-seed-that-ran.md)
+- [Voters that were then listed as seeds could not vote](voters-03-a-voter-listed-as-a-seed.md)
+- [One leftover folder left a new run with no voters, for good](voters-04-a-leftover-folder-unseated-a-new-run.md)
+- [A rack that had been away never got its seat back](voters-05-two-voters-stayed-in-one-rack.md)
+- [In a copy, a seed that had missed a change of voters never heard of it](voters-06-a-copy-left-a-seed-out.md)
+- [The same folders on renamed hosts began again at 0](voters-07-renamed-hosts-began-a-new-run.md)
+- [One machine that failed twice ended the quorum](voters-08-one-voter-that-crashed-twice.md)
+- [`drain` left a voter's seat empty](voters-09-drain-took-a-voter-away.md)
+- [`recover` behind a partition made a second coordinator](voters-10-recover-behind-a-partition.md)
+- [Spreading the voters forgot a detach](voters-11-the-spread-forgot-a-detach.md)
+- [`recover` forgot half a checkpoint](voters-12-recover-forgot-half-a-checkpoint.md)
+- [A machine that was lost as the voters spread ended the run for good](voters-13-a-machine-lost-as-the-voters-spread.md)
+- [A voter whose clock went back could not be reached](voters-14-a-voter-whose-clock-went-back.md)
+- [`recover` went back without being asked](voters-15-recover-took-an-old-copy-for-the-last.md)
+- [A leftover voter undid a restore](voters-16-a-leftover-voter-undid-a-restore.md)
+- [One flipped bit in voters.json failed every job](voters-17-one-bit-of-voters-json.md)
+- [`recover` from a voter that had missed a join lost a producer's steps](voters-18-recover-from-a-voter-that-missed-a-join.md)
+- [`recover` from a voter that was cut off goes back without being asked](voters-19-recover-from-a-voter-that-was-cut-off.md)
+- [A voter that is lost while a sound one's seat changes hands takes the quorum with it](voters-20-a-loss-while-a-seat-changes-hands.md)
+- [Servicing machines in turn left a seat empty](voters21-01-a-rolling-drain-left-a-seat-empty.md)
+- [A sound voter lost its seat to a machine that could not vote](voters21-02-a-seat-for-a-machine-that-cannot-vote.md)
+- [`recover` refused a whole voter if no broker had a copy](voters21-03-recover-needed-a-brokers-copy.md)
+- [A host that had lost its data was taken for a renamed one](voters21-04-a-known-host-was-taken-for-a-renamed-one.md)
 - [A replaced life used an answer that had come between its polls](waits2-01-late-delivery-to-a-replaced-life.md)
 - [A poll that was given up made other ranks' gets fail at once](waits2-02-poll-that-was-given-up.md)
 - [A get raised `PeerLost` for a producer that was back](waits2-03-stale-verdict.md)
