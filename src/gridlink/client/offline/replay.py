@@ -44,6 +44,7 @@ from gridlink.client.offline.recording_file import (
 )
 from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.client.presence import fence_for
+from gridlink.client.putting.closing_put import ClosingPut
 from gridlink.client.putting.labels import Labels
 from gridlink.config.coupling import Coupling, MergedCoupling, gets_of
 from gridlink.config.spec import ComponentSpec, RunSpec
@@ -213,6 +214,12 @@ class ReplayLink(Link):
         }
         self._labels = Labels(self.run, component, registration)
         self._restart_time = self._began_at = int(os.environ.get(REPLAY_FROM, 0)) or self.run.begin
+        self._checkpointed = self._restart_time
+        self._closing = {
+            name: ClosingPut(self.run, component, name, {}, in_a_chain=False)
+            for name, output in self.spec.outputs.items()
+            if output.end and output.ahead
+        }
         self._next: dict[str, int] = {}
         self._closed, self._lock = False, threading.RLock()
 
