@@ -62,6 +62,8 @@ with gridlink.join(sys.argv[1]) as link:
                 link.put("cover", t + 1, {"x": t + 1})
             if "early" in sys.argv and not (t + 1) % 2:
                 link.put("cover", t + 1, {"x": t + 1})
+        if "closes-first" in sys.argv and t + 1 == link.run.end and link.due("cover", t + 1):
+            link.put("cover", t + 1, {"x": t + 1})
         if link.checkpoint_due(t + 1):
             link.checkpoint(t + 1)
     if link.component == "ice":
@@ -92,6 +94,7 @@ def reads(run):
         {"rule": "hold", "every": 5, "recover": "alone"},
         {"rule": "linear", "every": 5, "lag": 5},
         {"rule": "hold", "habit": "get-first"},
+        {"rule": "hold", "habit": "get-first closes-first"},
         {"rule": "hold", "habit": "early"},
         {"rule": "hold", "habit": "unasked", "recover": "alone"},
         {"rule": "hold", "habit": "asks", "recover": "alone"},
@@ -293,3 +296,18 @@ def test_a_guess_that_no_reader_needs_in_its_job_is_judged_by_its_repeat(start_r
     run.file.write_text(run.file.read_text().replace("scalars", "ahead = true, scalars", 1))
     first, second = (job(run, "--for", "12s") for _ in range(2))
     assert (first.returncode, second.returncode) == (75, 1) and "after its loop" in second.stderr
+
+
+def test_next_time_leaves_a_guess_behind_once_a_later_put_is_saved(story):
+    run = story(MONTHLY.replace("END", "45d"))
+    with run.link("ice") as ice:
+        for day in 0, 31, 59:
+            ice.put("out", day * DAY, {"x": values(day)})
+    for end, days in (120, (59, 90, 120)), (200, (151,)):
+        run.down()
+        run.file.write_text(MONTHLY.replace("END", f"{end}d"))
+        run.spec = load(run.file)
+        with run.up().link("ice") as ice:
+            assert ice.next_time("out") == days[0] * DAY
+            for day in days:
+                ice.put("out", day * DAY, {"x": values(day)})

@@ -40,9 +40,15 @@ class ClosingPut:
         """The inputs whose get has come before the put of the same time."""
 
     def due_before(self, checkpoint: int) -> int:
-        """Before its last checkpoint a model is still in its loop, so such a put is a true one."""
+        """Before its last checkpoint a model is still in its loop, so such a put is a true one.
+
+        Unless a get usually comes first, and does not exist at the job's end.
+        """
         output = self._output
         is_in_loop = self._ends_at_checkpoint and checkpoint < output.end and not self._is_seldom
+        if is_in_loop and self._refuses:
+            first = (self._inputs[name].coupling for name in self._got_first)
+            is_in_loop = all(output.end % c.input.every or c.exists(output.end) for c in first)
         return output.end + output.every if output.ahead or is_in_loop else output.end
 
     def is_guess(self, time: int, checkpoint: int) -> bool:
