@@ -275,3 +275,4 @@ Independent testers (models), who had written none of these changes, read each. 
 | `test_frames.py`, `test_large_frames.py`, `test_guests.py`, `test_initial.py` | The last three had become weaker, and now assert that no memory is shared |
 | Three tests of forcing, and two of OASIS | Outdated by the fixes, and as strict |
 | The script of `tools20/04` | Its lock no longer exists. The new trigger is within the same step |
+| The script of `known/12`, and `test_credit_after_a_power_cut.py` | Outdated by K9 and K10. The script is stricter, and was run: it fails on 0.6.0, and holds here |

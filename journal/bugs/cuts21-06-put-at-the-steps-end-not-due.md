@@ -15,3 +15,6 @@ the error now always names.
 **Cost.** None.
 
 **Test.** `test_every_read_of_a_chain_has_the_values_of_its_own_time`, in `tests/runs/test_closing_puts.py`.
+
+This fix first broke every put of a replayed model, whose link lacked the new state. Two tests of
+`tests/bindings/test_replay.py` showed that, and pass again.

@@ -17,3 +17,6 @@ times too, or if it is a later edit and some rank is already past that read.
 
 **Test.** `test_a_regional_consumer_gets_its_last_read_again_unless_it_gains_cells` in
 tests/runs/test_what_an_edit_leaves_alone.py.
+
+That test failed once in the whole suite. Its stored folder showed that the unread rank's broker had not yet released the
+step, so the read was still whole, and rightly kept. The test now waits for that release.

@@ -12,6 +12,9 @@ own. Where a network translates callers' addresses the two always differ. So the
 listener's life as well, and a caller accepts another address if it had heard that life before it dialled: the listener
 then had the port all along. [The token](../the-token.md) has the options.
 
+**What failed.** A rank waited its usual second before the second call to a producer, so behind a translation its first
+reads came by the holders. The wiretap test of `tests/runs/test_tls.py` then failed on a quick machine. It now calls again at once.
+
 **Cost.** 22 bytes more in a handshake. Behind such a translation, a process's first call to each broker is made twice.
 
 **Test.** `tests/runs/test_token_stays_secret.py::test_a_call_that_is_held_until_its_broker_is_back_lets_nobody_in`.

@@ -9,6 +9,7 @@ from gridlink.apps.archive.region import within
 from gridlink.launch.rewind import rewind
 from tests.harness import cli
 from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, model, put, values
+from tests.runs.test_edits_keep_every_read import stop_when
 from tests.runs.test_reads_that_an_edit_owes import edit, put_until, text
 from tests.runs.test_remask import remask
 
@@ -30,6 +31,7 @@ def test_a_regional_consumer_gets_its_last_read_again_unless_it_gains_cells(stor
         for t in range(0, 40, 10):
             put_all(t)
             air.get("ocean", t)
+    stop_when(run, "ocean", lambda south, north: north.floor > 30)
     remask(run)
     oceans, air = join(), run.link("air", **{} if gains else region)
     if gains:

@@ -232,3 +232,5 @@ class DirectSource:
         connection.close()
         if route := self._by_connection.pop(connection, None):
             route.connection = route.next = None
+            if connection.needs_second_call:
+                route.dialled = -_REDIAL

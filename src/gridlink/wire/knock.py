@@ -35,6 +35,10 @@ _first_heard: dict[bytes, int] = {}
 """For each callee's life that has seen this process under another address, when in `_events`."""
 
 
+class CallAgain(Refused):
+    """The callee may well be the true one, which a second call would prove."""
+
+
 def new_life() -> bytes:
     """It stands for one listener, which has its port without a break."""
     return os.urandom(_LIFE)
@@ -124,7 +128,7 @@ class CallerChannel(Channel):
         seen, life = answer[:_ADDRESS], answer[_ADDRESS:][:_LIFE]
         is_direct = seen == _packed(self.sock.getsockname())
         if not is_direct and _first_heard.setdefault(life, next(_events)) > self._dialled:
-            raise Refused("an answer for another address, which only a second call can prove true")
+            raise CallAgain("an answer for another address, which only a second call can prove")
 
 
 class CalleeChannel(Channel):
