@@ -31,6 +31,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A rank with a short watchdog never followed a failover](a-short-watchdog-never-followed-a-failover.md)
 - [A simulated rank waited for detached peers](a-simulated-rank-waited-for-detached-peers.md)
 - [A mere stop let a replay through that could not be compared](a-stop-forgave-a-replay-that-cannot-be-compared.md)
+- [A `down` that came while an exit was judged failed the job](a-stop-overtook-the-judging-of-an-exit.md)
 - [A Zarr store took edited areas for its old records](a-store-took-edited-areas-for-its-old-records.md)
 - [A test stopped the run before its archiver had joined](a-test-stopped-the-run-before-its-archiver-had-joined.md)
 - [A wait that failed counted as the rank's own stall](a-wait-that-failed-counted-as-a-stall.md)
@@ -640,6 +641,10 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [An archiver did not go round a partition](record2-05-archiver-in-a-partition.md)
 - [A link that was down between two voters failed a finished run](record2-06-a-link-between-voters-failed-a-finished-run.md)
 - [A short pause during the stop ended a chain](record2-07-a-pause-during-the-stop-ended-a-chain.md)
+- [`next_time` stayed at an old closing put](record22-01-next-time-stays-at-an-old-closing-put.md)
+- [A model that puts at its step's end, and checkpoints more often, fails in its second job](record22-02-put-at-the-steps-end-with-frequent-checkpoints.md)
+- [`due` asked for a put that was then refused](record22-03-due-put-is-refused.md)
+- [A detached reader that is behind the cut can never join again](record22-04-detached-reader-behind-the-cut-cannot-join.md)
 - [A recorded rank without cells crashed at a repeated read](recording-01-rank-without-cells.md)
 - [A recording's label showed every component's env](recording-label-holds-env.md)
 - [After `recover`, a join was never answered](recover-gives-a-life-twice.md)

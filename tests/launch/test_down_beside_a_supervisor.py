@@ -2,6 +2,9 @@
 
 import pytest
 
+from gridlink.launch import local
+from gridlink.launch.launcher import LocalLauncher
+from gridlink.launch.supervisor import run as run_job
 from tests.launch.runs import STEPS
 from tests.launch.test_run import supervise
 from tests.launch.test_run_needs_evidence import LAGGING, only_the_viewer_is_left
@@ -49,3 +52,21 @@ def test_a_job_that_resumes_stops_its_own_brokers(start_run):
     (run := start_run(LAGGING)).down()
     supervise(run).result()
     assert not run.broker_processes()
+
+
+CLOSING = """
+import gridlink
+gridlink.join("ocean", grid=gridlink.Grid.rectilinear([0, 180, 360], [-90, 0, 90])).close()
+"""
+
+
+def test_a_stop_while_an_exit_is_judged_lets_a_closed_rank_finish(start_run):
+    class Overtaken(LocalLauncher):
+        def judge_exits(self, tasks, timeout):
+            local.down(self.folder)
+            return super().judge_exits(tasks, timeout)
+
+    text = '[components.ocean]\nranks = 1\ncommand = "python ocean.py"\n'
+    run = start_run(text + 'outputs.out = { every = 1, fields = ["x"] }', up=False)
+    (run.path / "ocean.py").write_text(CLOSING)
+    assert run_job(Overtaken(run.spec, run.folder), cwd=run.path) == 0
