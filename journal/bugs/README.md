@@ -38,6 +38,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A watchdog's `Timeout` ended a put in flight](a-watchdogs-timeout-ended-a-put-in-flight.md)
 - [A withdrawn checkpoint, or a call of `coverage`, completed a deadlock](a-withdrawn-checkpoint-or-coverage-completed-a-deadlock.md)
 - [`DataLost` advised a restart that could not help](advice-for-a-shard-with-no-disk.md)
+- [An earlier life's error restarted a model that had finished](an-earlier-life-s-error-restarted-the-next.md)
 - [An interrupt passed for a malformed message](an-interrupt-passed-for-a-malformed-message.md)
 - [After `--remask`, `latest` crashed until the next put](archive-01-latest-crashes-after-remask.md)
 - [A full disk crashed the compressor](archive-02-full-disk-crashes.md)

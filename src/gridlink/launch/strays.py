@@ -10,7 +10,9 @@ from dataclasses import dataclass
 
 import psutil
 
-START = "GRIDLINK_START"
+from gridlink.client.calls import uncaught
+
+START = uncaught.START
 """A variable that is drawn anew for each start of a task, and that its descendants inherit."""
 
 

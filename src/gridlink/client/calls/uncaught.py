@@ -13,6 +13,8 @@ from pathlib import Path
 from gridlink.errors import EndOfStream, RunStopped, StepReleased
 from gridlink.wire.folder import RunFolder
 
+START = "GRIDLINK_START"
+"""The variable that names one start of a task."""
 _endings: dict[Path, bool] = {}
 """By note, the ranks whose links ended during an exception, and whether that was a failing exit."""
 
@@ -23,19 +25,25 @@ def _notes(folder: RunFolder, component: str) -> Path:
 
 def watch(folder: RunFolder, component: str, rank: int) -> None:
     """Called as a link ends."""
-    note, error = _notes(folder, component) / str(rank), sys.exception()
+    note = _notes(folder, component) / f"{rank}.{os.environ.get(START, '')}"
+    error = sys.exception()
     if error is None and not hasattr(sys, "last_value"):
         _endings.pop(note, None)
     else:
         _endings[note] = isinstance(error, SystemExit) and bool(error.code)
 
 
-def take(folder: RunFolder, component: str, rank: int | None) -> dict[int, str]:
-    """The names of the errors that this rank, or any, has died of. Their notes are removed."""
+def take(folder: RunFolder, component: str, rank: int | None, start: str = "") -> dict[int, str]:
+    """The names of the errors that this rank, or any, has died of. Their notes are removed.
+
+    A rank of an earlier start may outlive its launcher, and leave a note that does not count.
+    """
     found = {}
     with suppress(OSError, ValueError):
-        for note in _notes(folder, component).glob("*" if rank is None else str(rank)):
-            found[int(note.name)] = note.read_text()
+        for note in _notes(folder, component).glob("*" if rank is None else f"{rank}.*"):
+            number, _, its_start = note.name.partition(".")
+            if its_start in (start, ""):  # A launcher may not pass the variable on.
+                found[int(number)] = note.read_text()
             note.unlink()
     return found
 
