@@ -16,3 +16,6 @@
 
 **What failed.** A mark on each absent block, which would fail any read of it, was not built. It needs another format of
 pieces, and stored carryovers would lack it. So the refusals are the only guard.
+
+That test failed once in the whole suite. Its stored folder showed that the unread rank's broker had not yet released the
+step, so no cell was lacking. The test now waits for that release.

@@ -9,6 +9,7 @@ from gridlink.launch.rewind import rewind
 from gridlink.run_handle import RunHandle
 from tests.harness import cli
 from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, model, pair, put, values
+from tests.runs.test_edits_keep_every_read import stop_when
 from tests.runs.test_map_changed_in_place import write_map
 from tests.runs.test_reads_that_an_edit_owes import edit
 from tests.runs.test_remask import remask
@@ -32,6 +33,7 @@ def test_a_consumer_takes_no_cells_that_its_saved_steps_lack(story):
         for t in 40, 80:
             put_all(*range(oceans[0].next_time("out"), t + 30, 10))
             air.get("ocean", t)
+    stop_when(run, "ocean", lambda south, north: north.floor > 80)
     remask(run)
     with pytest.raises(ConfigError, match="only the cells that it needed"):
         run.link("air")
