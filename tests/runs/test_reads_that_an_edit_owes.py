@@ -8,6 +8,7 @@ from gridlink.launch import local
 from gridlink.launch.rewind import rewind
 from tests.runs import test_edits, test_retiming
 from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, model, put, read, table
+from tests.runs.test_edits_keep_every_read import stop_when
 from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
 
 
@@ -154,6 +155,7 @@ def test_a_detached_rank_stands_in_the_way_of_no_edit(story):
             airs[0].get("ocean", t)
     for link in *oceans, airs[0]:
         link.close()
+    stop_when(run, "ocean", lambda south, north: north.floor > 80)
     edit(run, models + model("other", reads={"ocean": {}}))
     for rank, cells in halves:
         put(run.link("ocean", rank, cells=cells), 110, 120, cells=cells)
