@@ -10,7 +10,9 @@ due, and the second job fails for the lack of it. 0.6.0 has this too.
 **Cause.** `ClosingPut.due_before` excludes an output that is put more seldom than checkpoints are taken, even if its
 put falls exactly on the end. It is a remnant of `cuts21/06`.
 
-**Open.** No fix was tried or landed. The manual prescribes `ahead = true` for such a model.
+**Fix.** A put that falls exactly on the end is due until the rank's last checkpoint, whatever its period. A seldom put
+for a later time is still not due, since its values would be a guess.
 
-**Test.** `test_a_put_at_the_steps_end_is_due_though_checkpoints_are_more_frequent`, an expected failure in
-`tests/known_issues/test_detached_and_closing.py`.
+**Cost.** None. After a rewind such a model still needs `ahead = true`, as the error says.
+
+**Test.** `test_a_put_at_the_jobs_end_is_due_though_checkpoints_are_more_frequent` in `tests/runs/test_closing_puts.py`.

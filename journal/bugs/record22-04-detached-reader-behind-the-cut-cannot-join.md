@@ -1,4 +1,4 @@
-# A detached reader that is behind the cut can never join again
+# A detached reader that is behind the cut could never join again
 
 `record22/04`
 
@@ -11,7 +11,14 @@ crashes, and the run goes back to 16. The faster rank's join raises `ReplayMisma
 **Cause.** Cuts do not wait for a detached reader, so its `restart_time` is before the cut. `rewind` lowers a rank's
 checkpoint only to the cut, while the join asks whether the rank is past `restart_time`.
 
-**Open.** No fix was tried or landed. That check guards against a wrong replay, so loosening it is not plainly safe.
+A reader of one rank failed likewise, if it had read past its checkpoint.
 
-**Test.** `test_a_detached_reader_whose_ranks_are_at_different_checkpoints_joins_after_a_rewind`, an expected failure in
-`tests/known_issues/test_detached_and_closing.py`.
+**Fix.** A detached reader's join is held to the run's last cut, as the supervisor's question before a job already was.
+It puts nothing, so it has no replay that could differ.
+
+**Cost.** None.
+
+**Test.** `tests/runs/test_detached_readers_behind_the_cut.py`.
+
+**What failed.** Holding every join to the last cut was dropped on paper. A cut may be completed between a model's claim
+and its join, and the model would then put its steps again from the earlier one.

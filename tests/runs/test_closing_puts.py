@@ -111,6 +111,15 @@ def test_every_read_of_a_chain_has_the_values_of_its_own_time(start_run, setting
     assert reads(run) == pytest.approx({t: t - t % (held or 1) - lag for t in range(lag, 20)})
 
 
+@pytest.mark.parametrize("habit", ["asks", "", "closes-first"])
+def test_a_put_at_the_jobs_end_is_due_though_checkpoints_are_more_frequent(start_run, habit):
+    run = prepare(start_run, end=24, rule="hold", habit=habit, recover="alone", every=6)
+    run.file.write_text(run.file.read_text().replace("_every = 12", "_every = 3", 1))
+    jobs = [job(run, "--for", "12s") for _ in range(2)]
+    assert [each.returncode for each in jobs] == [75, 0], [each.stderr for each in jobs]
+    assert reads(run) == {t: t - t % 6 for t in range(24)}
+
+
 @pytest.mark.parametrize(
     ("settings", "remedy"),
     [

@@ -29,7 +29,9 @@ class ClosingPut:
         self._ends_at_checkpoint = (
             bool(spec.checkpoint_every) and not run.end % spec.checkpoint_every
         )
-        self._is_seldom = longest(spec.checkpoint_every) < longest(self._output.every)
+        is_seldom = longest(spec.checkpoint_every) < longest(self._output.every)
+        self._is_far_off = is_seldom and bool(run.end % self._output.every)
+        """Whether the put may lie whole checkpoints past the end, so that no step leads to it."""
         is_needed = any(
             puts_ahead(each) and (each.producer, each.input.output) == (component, name)
             for each in couplings(run.components, all_versions=False).values()
@@ -45,7 +47,7 @@ class ClosingPut:
         Unless a get usually comes first, and does not exist at the job's end.
         """
         output = self._output
-        is_in_loop = self._ends_at_checkpoint and checkpoint < output.end and not self._is_seldom
+        is_in_loop = self._ends_at_checkpoint and checkpoint < output.end and not self._is_far_off
         if is_in_loop and self._refuses:
             first = (self._inputs[name].coupling for name in self._got_first)
             is_in_loop = all(output.end % c.input.every or c.exists(output.end) for c in first)

@@ -1,0 +1,65 @@
+"""Cuts do not wait for a reader that has detached, so it may restart from before the last."""
+
+import pytest
+
+import gridlink
+from tests.harness import cli
+from tests.runs.stories import NORTH, SOUTH, model, put, read
+
+
+def logged(ranks):
+    return (
+        'storage.recover = "together"\n'
+        + model("ocean", puts=True, checkpoint_every=10)
+        + model("log", ranks, reads={"ocean": {}}, checkpoint_every=10)
+    )
+
+
+def next_job(run, rewinds):
+    run.down()
+    if rewinds:
+        assert "Rewound to t=30" in cli("rewind", "--dir", run.dir).stdout
+    return run.up()
+
+
+@pytest.mark.parametrize("rewinds", [True, False])
+def test_ranks_at_different_checkpoints_go_on_from_the_earlier(story, rewinds):
+    run = story(logged(2))
+
+    def ranks():
+        return run.link("log", rank=0, cells=SOUTH), run.link("log", rank=1, cells=NORTH)
+
+    ocean, (fast, slow) = run.link("ocean"), ranks()
+    fast.detach(), slow.detach()
+    slow.checkpoint(10), fast.checkpoint(10), fast.checkpoint(20)
+    for t in 0, 10, 20:
+        put(ocean, t), ocean.checkpoint(t + 10)
+    ocean.close(), fast.close(), slow.close()
+    next_job(run, rewinds)
+    fast, slow = ranks()
+    assert (fast.restart_time, slow.restart_time) == (10, 10)
+    fast.checkpoint(20), slow.checkpoint(20)
+    assert slow.restart_time == 20
+
+
+@pytest.mark.parametrize("rewinds", [True, False])
+def test_one_that_had_read_past_its_checkpoint_joins_and_is_still_detached(story, rewinds):
+    run = story(logged(1))
+    with run.link("ocean") as ocean:
+        with run.link("log") as log:
+            put(ocean, 0), ocean.checkpoint(10), put(ocean, 10)
+            read(log, 0), log.checkpoint(10), read(log, 10), log.detach()
+        ocean.checkpoint(20), put(ocean, 20), ocean.checkpoint(30)
+    log = next_job(run, rewinds).link("log")
+    assert log.restart_time == 10
+    with pytest.raises(gridlink.StepReleased, match="detached"):
+        read(log, 10)
+
+
+def test_one_that_is_past_the_cut_still_needs_a_rewind(story):
+    run = story(logged(1))
+    with run.link("ocean") as ocean, run.link("log") as log:
+        put(ocean, 0), ocean.checkpoint(10), put(ocean, 10)
+        read(log, 0), log.checkpoint(10), read(log, 10), log.detach(), log.checkpoint(20)
+    with pytest.raises(gridlink.ReplayMismatch, match="past the last cut, at t=10"):
+        run.link("log")
