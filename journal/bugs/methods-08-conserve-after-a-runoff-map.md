@@ -18,9 +18,14 @@ map once more.
 
 **Test.** tests/plan/test_conserve_after_routing.py.
 
-**What is left.** A map that extrapolates only along a coast, or moves under 3% of any cell, gets the integral that
-`conservative` would give, as the manual says. So what it moves is deleted. That is open, and no further fix was tried.
-tests/known_issues/test_replays_and_totals.py shows it.
+**The rest: under 3% of a cell.** A lower threshold would refuse the sloppy maps that `conserve` is for. So the plan now
+also looks at each source of which the map brings more than overlaps. If the map delivers exactly all of it, though its
+linked targets leave more of it uncovered than a bulging or rounded edge explains, it is refused. Errors do not add up to
+exactly 1, so none has to be allowed for. It costs planning two more passes over such a map. Tests:
+`test_the_least_that_a_map_moves_is_refused`, and against too wide a rule `test_a_maps_own_errors_are_corrected_and_not_refused`.
+
+A map with no corners, or one that delivers a stray only in part, still has only the rule of 3%. An interpolation that
+extrapolates along a coast gets the integral that `conservative` would give, which is what `conserve` is asked for.
 
 **Weighed.** Aiming at all the linked sources' integral. That is wrong for a regional or masked target, whose rim's
 sources are linked but mostly lie outside it.

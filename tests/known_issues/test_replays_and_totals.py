@@ -5,16 +5,11 @@ import shlex
 import numpy as np
 
 from gridlink import ConfigError
-from gridlink.config.spec import FieldSpec
-from gridlink.regrid.export import write_map
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_totals_and_means import monthly, rain
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.oasis.conftest import new_job, puppet
 from tests.oasis.jobs import entry
-from tests.plan.exchange import Exchange, globe
-from tests.plan.test_conserve import coupling, integral
-from tests.plan.test_conserve_after_routing import checked
 from tests.runs.stories import pair, put
 from tests.runs.test_recording_is_faithful import tape
 from tests.runs.test_recording_of_own_corners import columns, first_frames
@@ -49,23 +44,6 @@ def test_a_replays_budget_counts_the_column_that_another_ranks_halo_repeats(stor
         half["halo"] = np.isin(half["cells"] % 14, (0, 13))
     live = received(lambda **options: tape.record(run, **options))
     promised(np.isclose(again := received(tape.replay), live), f"{again} for {live}")
-
-
-@open_bug("methods/08")
-def test_conserve_keeps_or_refuses_the_little_that_a_map_moves(tmp_path):
-    is_land = np.tile(np.arange(24) == 6, (12, 1))
-    is_land[1, 5] = True  # The one cell that lies on no sea.
-    land, sea = globe(24, 12, is_land), globe(4, 2, np.tile(np.arange(4) > 0, (2, 1)))
-    write_map(path := tmp_path / "map.nc", "conservative", land.cells(), sea.cells(), 1, np.inf)
-    made = coupling("scale", fields={"f": FieldSpec()}, weights=str(path), normalize="cell")
-
-    def share_arrived():
-        checked(path, "scale")
-        got = Exchange(made, land, sea).read({"f": np.ones(land.size)})["fixed"]
-        return integral(*got, "cell", sea.area) / land.area[is_land].sum()
-
-    got = outcome(share_arrived)
-    promised(isinstance(got, ConfigError) or np.isclose(got, 1), f"{got} of it arrived")
 
 
 @open_bug("archive/15")

@@ -78,3 +78,40 @@ def test_the_slopes_of_a_second_order_map_move_nothing(tmp_path):
         file["S"][coastal] = -0.01
     assert "lies apart" in why_no_shares(str(path))
     checked(path, "scale")
+
+
+@pytest.mark.parametrize("method", ["Conservative remapping", "Nearest neighbor", ""])
+@pytest.mark.parametrize("coast", [1, 0.2], ids=["a whole source", "a fifth of one"])
+def test_the_least_that_a_map_moves_is_refused(tmp_path, coast, method):
+    is_land = np.tile([False, True], (100, 1))
+    is_land[0, 0] = True
+    land = Grid.rectilinear([0, 0.1, 0.2], np.linspace(0, 1, 101), is_land)
+    sea = Grid.rectilinear([coast / 10, 0.5], [0, 1])
+    write_map(path := tmp_path / "map.nc", "conservative", land.cells(), sea.cells(), 1)
+    made = coupling("scale", fields={"f": FieldSpec()}, weights=str(path), normalize="cell")
+    Exchange(made, land, sea)
+    write_map(path, "conservative", land.cells(), sea.cells(), 1, np.inf)
+    with netCDF4.Dataset(path, "a") as file:
+        file.map_method = method
+    with pytest.raises(ConfigError, match=r"all of source cell 0.*Remove `conserve`"):
+        Exchange(made, land, sea)
+
+
+def test_one_stray_on_a_coarse_sea_is_refused(tmp_path):
+    is_land = np.tile(np.arange(24) == 6, (12, 1))
+    is_land[1, 5] = True
+    land, sea = globe(24, 12, is_land), globe(4, 2, np.tile(np.arange(4) > 0, (2, 1)))
+    write_map(path := tmp_path / "map.nc", "conservative", land.cells(), sea.cells(), 1, np.inf)
+    made = coupling("scale", fields={"f": FieldSpec()}, weights=str(path), normalize="cell")
+    with pytest.raises(ConfigError, match="Remove `conserve`"):
+        Exchange(made, land, sea)
+
+
+def test_a_maps_own_errors_are_corrected_and_not_refused(tmp_path):
+    air = globe(50, 35)
+    write_map(path := tmp_path / "map.nc", "conservative", air.cells(), SEA.cells(), 1)
+    with netCDF4.Dataset(path, "a") as file:
+        file["S"][:] *= np.random.default_rng(0).uniform(0.99, 1.01, len(file["S"]))
+    made = coupling("scale", fields={"f": FieldSpec()}, weights=str(path), normalize="cell")
+    got = Exchange(made, air, SEA).read({"f": np.ones(air.size)})["fixed"]
+    assert integral(*got, "cell", SEA.area) == pytest.approx(SEA.area[SEA.mask].sum(), 1e-12)

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate, spread, sums
 from gridlink.grids.cells import Cells
+from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.files.netcdf import MAX_VALUES, File, open_file
 from gridlink.regrid.map_checks import REMAKE, other_method, refuse_double_counts, refuse_far_links
 from gridlink.regrid.map_grids import (
@@ -22,6 +23,7 @@ from gridlink.regrid.map_grids import (
     areas_of,
     check_grid,
     coincide,
+    drawn,
     has_places,
     lie_apart,
     lie_elsewhere,
@@ -31,6 +33,7 @@ from gridlink.regrid.map_grids import (
 )
 from gridlink.regrid.overlaps import TWICE
 from gridlink.regrid.rows import Rows, collect
+from gridlink.regrid.strays import uncovered
 from gridlink.regrid.weights import weights
 
 log = logging.getLogger(__name__)
@@ -44,6 +47,8 @@ _SLIVER = 1e-3
 """So does one no larger than this, in a row that sums to no more than 0, as at SCRIP's poles."""
 _OTHER_EDGES = 0.03
 """The most of a cell that a map may add by its own errors, besides the bulges of edges."""
+_WHOLE = 1e-6
+"""A source is delivered whole if it is to within this, as by weights in single precision."""
 _ABSURD = 1e100
 """Sums of weights this large could overflow, as could dividing by weights as small."""
 _CELLS_AT_ONCE = 1 << 21
@@ -308,6 +313,38 @@ def refuse_moved(
             raise file.error(
                 f"this map covers {moved.max():.0%} more of a cell than its sources overlap, and "
                 "`conserve` would delete what it moves there. Remove `conserve`."
+            )
+
+
+def refuse_strays(path: str | os.PathLike[str], suspects: Cells, target: Cells) -> None:
+    """For `conserve`. The map brings more of these sources to `target` than overlaps it.
+
+    No error of a map delivers exactly all of a source that lies partly on none of its targets.
+    So this needs no allowance for errors, however small a share of a target it is that moves.
+    """
+    if not len(suspects):
+        return
+    with open_file(path) as file:
+        side = side_of(file, "target")
+        if _is_by_cdo(file) or side.corners[0] not in file or (share := _delivered(file)) is None:
+            return  # CDO's areas make every source seem whole, and it moves none.
+        is_whole = abs(share - 1) < _WHOLE
+        if other_method(file) and not is_whole[share != 0].all():
+            return  # An interpolation delivers some whole by chance.
+        if not len(suspects := suspects.take(is_whole[suspects.index])):
+            return
+        links = _links(file, target=math.prod(target.shape), source=len(share))
+        pairs = (np.stack(cells) for _, *cells in links)
+        row, column = np.hstack([each[:, np.isin(each[1], suspects.index)] for each in pairs])
+        linked, theirs = drawn(file, side, distinct(row), target), np.zeros(len(suspects))
+        bulges = _bulges(linked)[locate(linked.index, row)[0]]
+        np.maximum.at(theirs, locate(suspects.index, column)[0], bulges)
+        width = theirs + _bulges(suspects) + np.radians(SINGLE_PRECISION)
+        strips = 2 * width * np.radians(suspects.diameters())
+        for cell in suspects.index[uncovered(suspects, linked.counted()) > strips][:1]:
+            raise file.error(
+                f"this map delivers all of source cell {cell}, though its targets do not cover it, "
+                "and `conserve` would delete what it moves there. Remove `conserve`."
             )
 
 

@@ -27,7 +27,7 @@ def with_strays(rows: Rows, source: Cells, target: Cells, around: Cells, within:
     if not (len(source) and len(around) and target.mask.any()):
         return rows
     near = around.take(around.touching(source.cover(180)))
-    lost = _uncovered(source, near.counted())
+    lost = uncovered(source, near.counted())
     is_stray = lost > _STRAY * source.area()
     if not is_stray.any():
         return rows
@@ -105,7 +105,7 @@ def _pairs(points: Floats, others: Floats, chord: float) -> tuple[Ints, Ints]:
     return ours[kept], theirs[kept]
 
 
-def _uncovered(source: Cells, by: Cells) -> Floats:
+def uncovered(source: Cells, by: Cells) -> Floats:
     """Of each cell's source area, what the weights do not deliver."""
     rows = weights("conservative", source, by, rounding=0)
     place, overlaps = (
