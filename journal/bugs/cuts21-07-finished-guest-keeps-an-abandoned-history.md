@@ -1,4 +1,4 @@
-# A guest archiver that has finished keeps an abandoned history (open)
+# A guest archiver that has finished keeps an abandoned history
 
 `cuts21/07`
 
@@ -9,10 +9,17 @@ run went back.
 
 **Cause.** A guest's close is final, and nothing starts a guest again.
 
-**Fix.** None was tried. In a run that rewinds by itself, such a guest could stay until the run has stopped. An archiver
-in the run file does not have this bug.
+**Fix.** In a supervised run that rewinds by itself, the guest stays attached until a cut has passed its reads, or the job
+has ended. After a rewind it attaches again, as one that is still reading does. It leaves rather than hold a producer
+that has joined again.
 
-**Cost.** None yet.
+**Cost.** It exits later, and asks the coordinator twice every half second meanwhile.
 
-**Test.** `test_a_guest_archiver_that_has_finished_keeps_no_abandoned_day`, in
-`tests/known_issues/test_after_the_last_cut.py`.
+**Test.** `test_so_does_one_that_has_made_its_last_read` in `tests/launch/test_rewinds_of_a_job.py`.
+
+**What failed.** Two simpler rules were dropped on paper. Closing first and then watching would leave a gap, since nothing
+is kept for a guest that has left. Staying in a run with no supervisor would hang a script that gives `down` after the archiver.
+
+**Open.** A rewind by hand, or in the next job, finds no guest. The days are then taken back only when an archiver next
+opens the folder. `test_a_guest_archiver_that_has_finished_keeps_no_abandoned_day`, in
+`tests/known_issues/test_after_the_last_cut.py`, shows that.
