@@ -10,7 +10,15 @@ and came back, often within a second, again and again. In two runs of four, the 
 That the piece crowds out its heartbeats is inferred. Why the put sometimes waits is not known. One copy needs 80 s on
 that link, and no run was watched until `stalled`, so an endless wait has not been shown.
 
-**It is open.** No fix was tried.
+**It is open.** One fix was [built](../paths/more-time-for-a-broker-that-keeps-coming-back.patch): a broker that comes back from two
+silences in a minute gets a quarter of `lost` more to answer in, and so do its quarrels with partners. It was run on four network namespaces,
+with `lost` at 60 s and the producer's link at 400 kbit/s, whose queue alone delays a packet by 2.6 s. In eight minutes the shard moved
+5, 11 and 17 times with the fix, and 49, 61 and 111 times without. But the put returned in none of the six runs. One get of each kind ended,
+after 397 and 374 s, and one with the fix raised `PeerLost`. With `lost` at 8 s the put still raised `NotSaved`. Since the fix also delays the
+failover of a machine that was paused twice and then dies, from about 1.5 to 16 s, it was left out.
+
+Two earlier forms did less: without the allowance for quarrels, and with a window of 15 s, which silences 15 to 26 s apart passed by. At 1.5 and
+4 Mbit/s, the unchanged program moved no shard, and the put took 22 and 8 s.
 
 **Test.** tests/known_issues/test_saturated_links.py shows the moves alone, with silences that it injects.
 
