@@ -162,6 +162,7 @@ describes today's system.
 | Patch | Its entry |
 | --- | --- |
 | [a-get-waits-for-the-last-receipt](paths/a-get-waits-for-the-last-receipt.patch) | [Two reads come again after a power cut](bugs/two-reads-come-again-after-a-power-cut.md) |
+| [more-time-for-a-broker-that-keeps-coming-back](paths/more-time-for-a-broker-that-keeps-coming-back.patch) | [A shard keeps returning to a saturated link](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
 | [code-pieces](paths/code-pieces.patch) | [The new step on separate machines](separate-machines.md) |
 | [credit-for-a-read-in-doubt](paths/credit-for-a-read-in-doubt.patch) | [A read in doubt is offered again, with a mark](reads-in-doubt.md) |
 | [drafts](paths/drafts.patch) | [Two hops for dense schedules](two-hops.md) |
