@@ -29,7 +29,7 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
-from gridlink.launch import stop_note
+from gridlink.launch import locks, stop_note
 from gridlink.launch.edits import earlier_states
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.supervision import notice, staying
@@ -39,7 +39,7 @@ from gridlink.upgrade.grids import Reading, deferring_refusals, readings
 from gridlink.util.fence import Fence
 from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.identity import Home, original_of
+from gridlink.wire.identity import Home, is_at_home, original_of
 from gridlink.wire.records import STOPPED
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import Status
@@ -92,6 +92,26 @@ class RunHandle:
         """The `run_id` of each run that it is a copy of, and last its own; and its rewinds."""
         record = admin.browse(self._folder, timeout, ("run",)).run
         return (*record.identity.copy_of, record.identity.run), record.rewinds
+
+    def last_history(self) -> tuple[tuple[str, ...], tuple[int, ...]]:
+        """The same, also with no brokers. A folder that may be an unstarted copy names no run."""
+        manifest = self._folder.manifest()
+        if not (manifest.home and is_at_home(self.path, manifest.home)):
+            return (), ()
+        if locks.running(self._folder) and not self.stopped:
+            return self.history()
+        own = manifest.identity
+        identity = own if own and own.run else self._folder.served()
+        has_records = self._folder.store_file.exists()
+        rewinds = self.stored_rewinds() if has_records else self.last_status().rewinds
+        return (*identity.copy_of, identity.run), tuple(rewinds)
+
+    def grid_digests(self) -> set[str]:
+        """Of all the grids that components have joined with, also with no brokers."""
+        is_stored = self._folder.store_file.exists() and not locks.running(self._folder)
+        view = StoredRun(self._folder).view if is_stored else None
+        found = (stored_grids(self._folder, name, view) for name in self.spec().components)
+        return {digest for grids in found for digests in grids.values() for digest in digests}
 
     def spec(self) -> RunSpec:
         """The resolved run file."""

@@ -14,7 +14,7 @@ from gridlink.apps.archive.archiver import archive
 from gridlink.apps.archive.ranks import Ranks
 from gridlink.apps.consumer import Consumer
 from gridlink.status import RankStatus
-from gridlink.util.fence import Fence, Life, in_place
+from gridlink.util.fence import Fence, Life, as_visitor, in_place
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import even_job
 from tests.apps.test_archive_files_moved_away import MEANS, to_tape
@@ -150,6 +150,38 @@ def test_one_that_freezes_as_it_takes_files_back_holds_up_no_successor(start_run
     start_archiver(run).result()
     first.resume(), first.wait()
     assert means(run.dir / "archive") == [0, 1, 2, 3, 104]
+
+
+def test_nor_does_one_that_freezes_over_a_removed_inputs_files(start_run):
+    run = start_run(MEANS, up=False)
+    daily_job(run, range(32), "--monthly").result()
+    rewind(run, "30d")
+    edit(run, MEANS.replace("inputs.sea", "inputs.top")).up()
+    with run.join("ocean", grid=NORTHERN) as ocean:
+        put_daily(ocean, [30], 100)
+    first = run.spawn(freeze_at_a_sync, "rewound", 1, "netcdf4")
+    wait_until(lambda: psutil.Process(first.pid).status() == psutil.STATUS_STOPPED)
+    assert means(months := run.dir / "archive/monthly") == [15]
+    start_archiver(run).result()
+    first.kill()
+    assert (means(run.dir / "archive"), means(months)) == ([*range(30)], [])
+
+
+def test_a_visitor_that_kept_a_rank_waiting_changes_nothing_until_its_next_turn(
+    tmp_path, monkeypatch
+):
+    def work(root):
+        seen.append(text := (root / "file").read_text())
+        if len(seen) == 1:
+            with opened_fence(tmp_path).turn():
+                (tmp_path / "file").write_text("new")
+        (root / "file").write_text(f"{text} and visited")
+
+    monkeypatch.setattr("gridlink.util.fence._PATIENCE", 0)
+    (tmp_path / "file").write_text("old")
+    seen = []
+    as_visitor(tmp_path, "passes", work)
+    assert (seen, (tmp_path / "file").read_text()) == (["old", "new"], "new and visited")
 
 
 def opened_fence(folder, rank=0, life=1):

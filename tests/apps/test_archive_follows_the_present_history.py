@@ -60,7 +60,7 @@ def test_but_not_from_files_that_were_changed(start_run, tmp_path):
     run, out = start_run(MEANS, up=False), tmp_path / "out"
     daily_job(run, range(29), "--monthly", "--out", out, value=0.25).result()
     compress_with_loss(out)
-    for totals in out.glob(".gridlink/*/*.totals"):
+    for totals in [*out.glob(".gridlink/*/*.totals"), *run.dir.glob("*/*/*/*.totals")]:
         totals.unlink()
     assert "no mean for 1980-01" in daily_job(run, [29, 30], "--monthly", "--out", out).result()
     assert means(out / "monthly") == []
@@ -216,14 +216,17 @@ def test_a_return_to_a_newer_backup_keeps_no_day_of_a_trial(start_run, tmp_path)
     daily_job(restore(run, tmp_path), range(2, 8), *options, value=100).result()
     (tmp_path / "newer").rename(tmp_path / "backup")
     assert "has a gap" in daily_job(restore(run, tmp_path), range(6, 31), *options).result()
-    assert (means(out), means(out / "monthly")) == ([0, 1, *range(6, 31)], [])
+    assert (means(out), means(out / "monthly")) == ([0, 1, *range(6, 31)], [15])
 
 
-def test_an_input_that_returns_after_a_backup_keeps_no_abandoned_day(start_run, tmp_path):
+@pytest.mark.parametrize("is_noted", [True, False], ids=["", "as 0.6.0 left it"])
+def test_an_input_that_returns_after_a_backup_keeps_no_abandoned_day(start_run, tmp_path, is_noted):
     run, options = start_run(MEANS, up=False), ("--out", out := tmp_path / "out")
     daily_job(run, range(2), *options).result()
     back_up(at_cut(run, 2), tmp_path)
     daily_job(run, range(2, 6), *options).result()
+    for signature in () if is_noted else out.glob(".gridlink/*/*.life"):
+        signature.write_text("")
     edit(restore(run, tmp_path), MEANS.replace("inputs.sea", "inputs.top"))
     daily_job(run, [2, 3], *options, value=100).result()
     daily_job(edit(at_cut(run, 4), MEANS), [4, 5], *options, value=100).result()
@@ -268,3 +271,26 @@ def test_days_that_0_6_0_wrote_are_counted_anew_after_an_edit_of_something_else(
         put_daily(ocean, range(28, 31))
     results(ranks)
     assert means(run.dir / "archive/monthly") == [15]
+
+
+@pytest.mark.parametrize("same", [0, 2], ids=["at once", "after days that agree"])
+def test_a_backup_has_its_months_totals_though_the_files_are_gone(start_run, tmp_path, same):
+    run, options = start_run(MEANS, up=False), ("--monthly", "--out", out := tmp_path / "out")
+    daily_job(run, range(3), *options).result()
+    back_up(run, tmp_path)
+    daily_job(run, range(3, 25), *options).result()
+    assert len([*run.dir.glob("archive-folders/*/*/*.cut")]) < 10
+    to_tape(out)
+    daily_job(restore(run, tmp_path), range(3, 3 + same), *options).result()
+    daily_job(run, range(3 + same, 31), *options, value=31).result()
+    assert means(out / "monthly") == pytest.approx([15 + 28 - same])
+
+
+def test_and_those_of_its_cuts(start_run, tmp_path):
+    run, options = start_run(MEANS, up=False), ("--monthly", "--out", out := tmp_path / "out")
+    daily_job(run, range(6), *options).result()
+    back_up(run, tmp_path)
+    daily_job(run, range(6, 25), *options).result()
+    to_tape(out), rewind(restore(run, tmp_path), "2d")
+    daily_job(run, range(2, 31), *options, value=31).result()
+    assert means(out / "monthly") == pytest.approx([15 + 29])

@@ -4,6 +4,9 @@ No check before a write could, since the freeze may come between the two. No loc
 since the frozen process would hold it. So each life of a rank has a folder of its own, its pass,
 and names every file by way of it: PASS/../../../sea.zarr. The next life removes that folder, and
 the system then fails whatever the earlier one tries.
+
+A visitor is a process that has no rank yet, so that nobody replaces it. It loses its pass if it
+keeps others waiting, and then begins again.
 """
 
 import errno
@@ -20,7 +23,9 @@ from gridlink.util.durable import make_folder, sync_file, sync_folder
 from gridlink.util.exclusive import exclusively
 from gridlink.util.file_errors import StrictPath
 
-_PASS, _OPEN_FILE = ".pass", "open"
+_PASS, _OPEN_FILE, _VISITOR = ".pass", "open", "visitor"
+_PATIENCE = 10.0
+"""The seconds for which one turn is awaited at first, by a visitor or for one."""
 
 
 class Life(NamedTuple):
@@ -59,6 +64,7 @@ class Fence:
         back = os.path.relpath(folder.resolve(), self._pass.resolve())
         self.root: Path = _FencedPath(self._pass, back)
         """The folder, for as long as this life has its pass."""
+        self._patience = _PATIENCE
 
     @property
     def is_open(self) -> bool:
@@ -89,16 +95,23 @@ class Fence:
         Each locks a file in its own before it looks at the others', so of two, one sees the other.
         Where files cannot be locked, nobody waits.
         """
-        longest = 0.01
+        longest, awaited = 0.01, dict[Path, float]()
         while True:
             own = self._pass / f"{os.urandom(4).hex()}.turn"
             with own.open("wb") as file:
-                if _locks(file.fileno(), fcntl.LOCK_EX) and not any(
-                    each != own and _is_locked(each) for each in self._pass.parent.glob("*/*.turn")
-                ):
+                is_own = _locks(file.fileno(), fcntl.LOCK_EX)
+                turns = self._pass.parent.glob("*/*.turn")
+                taken = [each for each in turns if each != own and _is_locked(each)]
+                if is_own and not taken:
                     yield
-                    return own.unlink(missing_ok=True)
+                    return own.unlink()
             own.unlink()
+            awaited = {each: awaited.get(each, time.monotonic()) for each in taken}
+            for each, since in awaited.items():
+                is_visit = _VISITOR in (self._life.run, each.parent.name.partition(".")[0])
+                if is_visit and time.monotonic() - since > self._patience:
+                    _revoke(each.parent)
+                    self._patience *= 2
             time.sleep(longest * os.urandom(1)[0] / 255)
             longest = min(2 * longest, 2)
 
@@ -108,6 +121,21 @@ class Fence:
             life = Life(run, component, *map(int, numbers))
             if other != self._pass and self._life.excludes(life):
                 yield other, life
+
+
+def as_visitor(folder: Path, passes: str, work: Callable[[Path], None]) -> None:
+    """Do `work` in a turn, by the path that it is given. It may be cut short and repeated."""
+    fence = Fence(folder, passes, Life(_VISITOR, os.urandom(4).hex(), 0, 1, 0, 0, 0), lambda: None)
+    while True:
+        fence.open()
+        try:
+            with fence.turn():
+                return work(fence.root)
+        except FileNotFoundError:
+            if fence.is_open:
+                raise
+        finally:
+            _remove(fence._pass)
 
 
 @contextmanager

@@ -37,7 +37,17 @@ deflated."""
 WITH_CHANGEOVERS = 4
 OTHER_JOBS = ("PBS_JOBID", "LSB_JOBID", "FLUX_JOB_ID")
 """The variables by which schedulers other than Slurm name a job."""
-_TRUSTED_FOLDERS = "brokers", "data", "grids", "inheritance", "lives", "locks", "logs", "nodes"
+_TRUSTED_FOLDERS = (
+    "archive-folders",
+    "brokers",
+    "data",
+    "grids",
+    "inheritance",
+    "lives",
+    "locks",
+    "logs",
+    "nodes",
+)
 _NOWHERE = Path("/proc/removed")
 """Nothing is there, and nothing can be made there."""
 

@@ -67,6 +67,12 @@ def has_crossed(path: Path, home: Home) -> bool:
     return now.device != home.device and now.path != home.path and now.inode != home.inode
 
 
+def is_at_home(path: Path, home: Home) -> bool:
+    """Whether its next start will leave it its identity and its crossing."""
+    is_new = was_rewritten(path, home) or has_crossed(path, home)
+    return not (is_new or original_of(path, home, search=True))
+
+
 def original_of(path: Path, home: Home, search: bool = False) -> Path | None:
     """The folder that this one is a copy of. With `search`, also if that has been renamed, or
     put away in a folder beside it."""

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
+from functools import cache
 from itertools import chain
 from pathlib import Path
 
@@ -12,7 +13,14 @@ from gridlink.apps.archive.compression import Compressor
 from gridlink.apps.archive.digests import Digests
 from gridlink.apps.archive.drafts import Extents
 from gridlink.apps.archive.layout import Layout
-from gridlink.apps.archive.months import Month, drop_copies, has_copies, months, take_back
+from gridlink.apps.archive.months import (
+    Month,
+    drop_copies,
+    has_copies,
+    months,
+    take_back,
+    totals_until,
+)
 from gridlink.apps.archive.place import Place
 from gridlink.apps.archive.recount import Uncountable, earlier_reads
 from gridlink.apps.archive.series import order
@@ -21,7 +29,7 @@ from gridlink.apps.archive.target import Target
 from gridlink.dates import month_around
 from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
 from gridlink.spec import cut_period, due_times, version_at
-from gridlink.util.durable import make_folder
+from gridlink.util.durable import make_folder, write_whole
 
 log = logging.getLogger(__name__)
 _STEP, _MONTH = "step", "month"
@@ -99,7 +107,9 @@ class InputWriter:
         drafts.note_published(t)
         if place.monthly:
             with suppress(Timeout, RunStopped):
-                drop_copies(place.run, place.work, self._ends_at_cuts)
+                ends_at_cuts = cache(self._ends_at_cuts)
+                for folder in place.totals:
+                    drop_copies(place.run, folder, ends_at_cuts)
 
     def _finished(self, t: int, kind: str) -> Path:
         draft, (_, layout) = self._drafts.file(kind), self._version(t)
@@ -198,6 +208,7 @@ class InputWriter:
         """Bring the totals to where this read begins. With no digest of it, `is_same` decides."""
         place, (begin, end) = self._place, self._place.bounds(t)
         digests, number = Digests(place.work, band), place.number(t)
+        spares, recounted = {}, None
         if any(month.has_passed(end) for month in self._totals(band)):
             is_same = digests.has(number, extents, unknown=is_same)
             is_ahead = any(month.has_passed(end + 1) for month in self._totals(band))
@@ -205,27 +216,38 @@ class InputWriter:
                 return
             is_first = begin == month_around(place.run, begin)[0]
             is_kept = is_first or has_copies(place.work, begin, band)
-            recounted = None if is_kept else self._recount(t, band)
-            if is_same and not (is_kept or recounted):
+            if not (is_kept or (spares := self._spares(begin, band))):
+                recounted = self._recount(t, band)
+            if is_same and not (is_kept or spares or recounted):
                 return
             if not is_same:
                 place.take_back_months(t)
             del self._months[band]
-            take_back(place.work, begin, band)
-        else:
-            is_short = any(month.lacks_days_before(begin) for month in self._totals(band))
-            recounted = self._recount(t, band) if is_short else None
+            for folder in place.totals:
+                take_back(folder, begin, band)
+        elif any(month.lacks_days_before(begin) for month in self._totals(band)):
+            recounted = self._recount(t, band)
+            spares = {} if recounted else self._spares(begin, band)
         if recounted:
             self._months.pop(band, None)
             recounted.save()
+        for cells, content in spares.items():
+            self._months.pop(band, None)
+            write_whole(place.work / f"{cells.start}-{cells.stop}.totals", content)
         Digests(place.work, band, "quantities").note(number, place.quantities(t))
         digests.note(number, extents)
+
+    def _spares(self, end: int, band: range) -> dict[range, bytes]:
+        spare = self._place.spare
+        return totals_until(spare, end, band) if spare and spare.exists() else {}
 
     def _recount(self, t: int, band: range) -> Month | None:
         """The totals up to this read, if the month's files still have what was read."""
         place = self._place
         if self._recounted.get(band) != place.month_of(t):
-            month = Month(place.run, self._coupling, place.work, band, band.start, place.meaning)
+            month = Month(
+                place.run, self._coupling, place.work, band, band.start, place.meaning, place.spare
+            )
             reads = earlier_reads(place, self._version(t)[1], t, band)
             with suppress(Uncountable):
                 month.recount(t, place.bounds(t)[0], reads)
@@ -243,7 +265,9 @@ class InputWriter:
     def _totals(self, band: range) -> list[Month]:
         if band not in self._months:
             place = self._place
-            self._months[band] = months(place.run, self._coupling, place.work, band, place.meaning)
+            self._months[band] = months(
+                place.run, self._coupling, place.work, band, place.meaning, place.spare
+            )
         return self._months[band]
 
     def keep_totals(self) -> None:

@@ -28,14 +28,19 @@ log = logging.getLogger(__name__)
 
 
 def months(
-    run: RunSpec, coupling: Coupling, folder: Path, cells: range, meaning: Meaning | None = None
+    run: RunSpec,
+    coupling: Coupling,
+    folder: Path,
+    cells: range,
+    meaning: Meaning | None = None,
+    spare: Path | None = None,
 ) -> list["Month"]:
     """For each band of a rank's cells, the totals in `folder` that reach furthest."""
     stored = _stored_bands(folder)
     cuts = {end for band in stored for end in (band.start, band.stop) if end in cells}
     found = []
     for start, stop in pairwise(sorted(cuts | {cells.start, cells.stop})):
-        found.append(Month(run, coupling, folder, range(start, stop), cells.start, meaning))
+        found.append(Month(run, coupling, folder, range(start, stop), cells.start, meaning, spare))
         for band in stored:
             if start in band:
                 found[-1].restore(band)
@@ -62,24 +67,41 @@ def take_back(folder: Path, end: int, cells: range | None = None) -> None:
         with suppress(FileNotFoundError):
             if (copy := totals.with_suffix(f".{end}.cut")).exists():
                 write_whole(totals, copy.read_bytes())
-            elif not _ends_by(totals.read_bytes(), end):
+            elif _end_of(totals.read_bytes()) > end:
                 totals.unlink()
     sync_folder(folder)
 
 
 def has_copies(folder: Path, end: int, cells: range) -> bool:
     """Whether `take_back` would leave these cells with totals that reach to this time."""
+    bands = _stored_bands(folder)
+    return _cover([b for b in bands if (folder / f"{b.start}-{b.stop}.{end}.cut").exists()], cells)
+
+
+def totals_until(folder: Path, end: int, cells: range) -> dict[range, bytes]:
+    """By band, the files that reach just to this time. None, unless they have all these cells."""
+    found = {}
+    for band in _stored_bands(folder):
+        if band.start < cells.stop and cells.start < band.stop:
+            totals = folder / f"{band.start}-{band.stop}.totals"
+            for file in totals, totals.with_suffix(f".{end}.cut"):
+                if file.exists() and _end_of(content := file.read_bytes()) == end:
+                    found[band] = content
+    return found if _cover(found, cells) else {}
+
+
+def _cover(bands: Iterable[range], cells: range) -> bool:
     covered = cells.start
-    for band in sorted(_stored_bands(folder), key=lambda band: band.start):
-        if covered in band and (folder / f"{band.start}-{band.stop}.{end}.cut").exists():
+    for band in sorted(bands, key=lambda band: band.start):
+        if covered in band:
             covered = band.stop
     return covered >= cells.stop
 
 
-def _ends_by(totals: bytes, end: int) -> bool:
+def _end_of(totals: bytes) -> float:
     with suppress(Exception), np.load(io.BytesIO(totals)) as saved:  # Damaged ones go too.
-        return bool(saved["reach"][1] <= end)
-    return False
+        return int(saved["reach"][1])
+    return np.inf
 
 
 def drop_copies(run: RunSpec, folder: Path, at_cuts: Callable[[], Collection[int]]) -> None:
@@ -106,14 +128,15 @@ class Month:
         cells: range,
         origin: int,
         meaning: Meaning | None = None,
+        spare: Path | None = None,
     ) -> None:
-        """Frames begin at the cell `origin`."""
+        """Frames begin at the cell `origin`. All that is saved in `folder` is in `spare` too."""
         self._run = run
         self._meaning = meaning
         self._meant = meaning.name if meaning else ""
         """The meaning under which the totals were last added to."""
         self._coupling = coupling
-        self._folder = folder
+        self._folder, self._spare = folder, spare
         self.cells = cells
         self._places = slice(cells.start - origin, cells.stop - origin)
         self._reach: tuple[int, int] | None = None
@@ -220,11 +243,16 @@ class Month:
 
     def _keep_copy(self, reach: tuple[int, int]) -> None:
         """Before the totals are replaced. An edit may yet make a cut of any time past the last."""
-        file = self._file(self.cells)
-        if not (self._is_saved and file.exists()):
+        if not (self._is_saved and all(file.exists() for file in self._own_files())):
             self.save()
-        (copy := file.with_suffix(f".{reach[1]}.cut")).unlink(missing_ok=True)
-        copy.hardlink_to(file)
+        for file in self._own_files():
+            (copy := file.with_suffix(f".{reach[1]}.cut")).unlink(missing_ok=True)
+            copy.hardlink_to(file)
+
+    def _own_files(self) -> list[Path]:
+        """The spare folder is gone if the run's was moved."""
+        file = self._file(self.cells)
+        return [self._spare / file.name, file] if self._spare and self._spare.exists() else [file]
 
     def _same_meaning(self) -> dict[str, Floats]:
         """The totals, with NaN for fields that have become something else since."""
@@ -301,7 +329,7 @@ class Month:
         counted: Mapping[str, str],
         unweighted: Collection[str],
     ) -> None:
-        file, content, self._is_saved = self._file(self.cells), io.BytesIO(), False
+        content, self._is_saved = io.BytesIO(), False
         np.savez(
             content,
             *totals.values(),
@@ -311,6 +339,7 @@ class Month:
             names=np.array(list(totals)),
             quantities=np.array(list(counted.items())),
         )
-        for cut_short in self._folder.glob(f".{file.name}.*"):
-            cut_short.unlink()
-        write_whole(file, content.getvalue())
+        for file in self._own_files():
+            for cut_short in file.parent.glob(f".{file.name}.*"):
+                cut_short.unlink()
+            write_whole(file, content.getvalue())

@@ -4,7 +4,7 @@ import hashlib
 import logging
 from contextlib import nullcontext
 from functools import partial
-from os.path import basename
+from os.path import basename, relpath
 from pathlib import Path
 from typing import Literal
 
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from gridlink import Grid, Link, RunHandle
 from gridlink.apps.archive.drafts import Drafts, Extents
+from gridlink.apps.archive.folders import note_folder, spare_folder
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.level_names import keep_level_names, level_names
 from gridlink.apps.archive.meaning import Meaning, quantities
@@ -29,9 +30,11 @@ from gridlink.status import REWOUND
 from gridlink.util.durable import make_folder, write_whole
 from gridlink.util.exclusive import exclusively
 from gridlink.util.fence import Fence
+from gridlink.util.own_files import ONLY_OWNER_WRITES
 
 log = logging.getLogger(__name__)
 HIDDEN = ".gridlink"
+PASSES = f"{HIDDEN}/passes"
 _OWN_SPHERE = "own-sphere"
 Format = Literal["netcdf4", "netcdf3", "zarr"]
 
@@ -61,6 +64,8 @@ class Place:
         self.content, self.format = content, format
         self._first: int | None = None
         """The first read that this life has added to the archive."""
+        self.spare: Path | None = None
+        """Where the run's folder has the monthly totals too, so that a backup has its own."""
         self._open(out)
         self.stored = handle.stored_drafts(self.work, lambda name: self.meaning.changed(name))
         others = [each.names() for each in self._series(out, format != "zarr")]
@@ -124,15 +129,18 @@ class Place:
         if (writers.is_abandoned() and not writers.heeded()) or writers.is_refused(link.run_id):
             raise self._another_runs()
         self._refuse_a_present_owner()
-        writers.forget(self._strangers)
+        if self._strangers:
+            with self._fence.turn():  # Somebody may be taking back their files.
+                writers.forget(self._strangers)
         names = map(self.file_of, (unread - self.coupling.input.every, unread))
         archiver = f"{link.component}.{link.run_id}"
         self.stored.refuse_leaving(self.handle.path, archiver, names)
         self.check_run_folder()
         make_folder(self.work)
         self.drafts.clear()
-        if link.run_id:
-            self._signatures.begin_life()
+        if link.run_id and self._signatures.begin_life():
+            note_folder(self.handle, link, self.out)
+            self._open_spare(spare_folder(self.handle, link, self.work))
         if self.cells and (
             writers.unheeded() or self._signatures.abandoned(self.coupling.input.every)
         ):
@@ -143,19 +151,52 @@ class Place:
             with lock, self._fence.turn():
                 self._leave_abandoned(unread)
 
+    def _open_spare(self, spare: Path) -> None:
+        """Totals that are not kept up could later pass for another history's."""
+        fenced = self._fence.root / relpath(spare, self.out.resolve())
+        if self.monthly and not self._in_run_folder:
+            make_folder(spare, ONLY_OWNER_WRITES)
+            self.spare, rewinds = fenced, self._writers.rewinds
+            heeded = max((int(note.stem) for note in fenced.glob("*.history")), default=0)
+            if cuts := rewinds[heeded:]:
+                take_back(fenced, self.bounds(self.coupling.first_abandoned(min(cuts)))[0])
+                write_whole(fenced / f"{len(rewinds)}.history", b"")
+        else:
+            for file in fenced.glob("*"):
+                file.unlink(missing_ok=True)
+
+    @property
+    def totals(self) -> list[Path]:
+        """The folders that have them."""
+        return [self.work, self.spare] if self.spare and self.spare.exists() else [self.work]
+
     def _leave_abandoned(self, unread: int) -> None:
         firsts = [*map(self.coupling.first_abandoned, self._writers.unheeded())]
         abandoned = self._signatures.abandoned(self.coupling.input.every)
         if self._writers.predecessors() and not self._in_run_folder:
             abandoned = {}  # They are its original's.
-        is_unknown = self.is_guest and None in abandoned.values()
-        if is_unknown and not firsts and self.steps.names(self.file_of(unread)):
-            raise self._another_runs()
+        if None in abandoned.values():
+            firsts += self._first_in_doubt(unread, is_rewound=bool(firsts))
         known = [first for first in abandoned.values() if first is not None]
         # A component that makes all those reads again keeps their totals for as long as they agree.
         if firsts := firsts + [first for first in known if self.is_guest or first < unread]:
             self._take_back(min(firsts))
         self._signatures.forget([*abandoned])
+
+    def _first_in_doubt(self, unread: int, is_rewound: bool) -> list[int]:
+        """An earlier release noted no reads of its abandoned life. Some may now be skipped."""
+        coupling = self.coupling
+        if self.is_guest:
+            first = self.file_of(unread) if self._in_run_folder else ""
+            if self.steps.names(first) and not is_rewound:
+                raise self._another_runs()
+        elif unread == coupling.first and any(p.input.first_read for p in coupling.each_part()):
+            if (removal := _removed_at(self.handle, coupling)) is not None:
+                return [coupling.first_abandoned(removal)]
+            if self.steps.names() != self.steps.names(self.file_of(unread)):
+                raise self._another_runs()
+            return [unread - coupling.input.every]
+        return []
 
     def _refuse_a_present_owner(self) -> None:
         """A copy may stand in for a run that is lost, but not for one that may go on itself."""
@@ -285,7 +326,7 @@ class Place:
         If the files were begun without fractions, the grid that they show is given too.
         """
         read, grid = self.coupling.input.original or self.coupling.input, self.target.grid
-        named = partial(_hash, self.handle.token())
+        named = partial(content_hash, self.handle.token())
         if any(self.out.glob(f"{HIDDEN}/{self.coupling.name}-{'?' * 16}")):
             for shown in (grid, bare(grid)):
                 for kept in range(len(read.vectors) + 1):  # The run may have gained some.
@@ -323,7 +364,21 @@ def before_edits(handle: RunHandle, component: str, name: str) -> list[Coupling]
     return [found for each in runs if (found := inputs_of(each, component).get(name))]
 
 
-def _hash(token: str, read: InputSpec, digest: str) -> str:
+def _removed_at(handle: RunHandle, coupling: Coupling) -> int | None:
+    """The time of the last edit that removed this input, if its run files are kept."""
+    runs = {run.edits or 0: run for run in handle.earlier_specs()}
+
+    def has(number: int) -> bool:
+        component = runs[number].components.get(coupling.consumer)
+        return component is not None and coupling.name in component.inputs
+
+    number = handle.spec().edits or 0
+    while number - 1 in runs and not has(number - 1):
+        number -= 1
+    return (runs[number].edited_at or 0) if {number - 1, number} <= runs.keys() else None
+
+
+def content_hash(token: str, read: InputSpec, digest: str) -> str:
     read = replace(read, max_behind=1, delivery="auto", grid="", gained_vectors=msgspec.UNSET)
     read = replace(read, first_read=msgspec.UNSET)
     return hashlib.sha256(msgspec.json.encode([token, read, digest], order="sorted")).hexdigest()

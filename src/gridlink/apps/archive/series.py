@@ -7,7 +7,7 @@ import re
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from numpy.typing import NDArray
 
@@ -18,6 +18,13 @@ from gridlink.util.exclusive import unused
 log = logging.getLogger(__name__)
 Record = dict[str, NDArray[Any]]
 """By variable, one read's values as they are stored."""
+
+
+class Move(NamedTuple):
+    source: Path
+    to: Path
+    is_whole: bool = True
+    """Or else only a store's last records have gone."""
 
 
 class Series:
@@ -56,16 +63,19 @@ class Series:
         draft.replace(file)
         sync_folder(self._folder)
 
-    def take_back(self, names: Sequence[str]) -> None:
+    def take_back(self, names: Sequence[str]) -> list[Move]:
+        moves: list[Move] = []
         if not names:
-            return
+            return moves
         make_folder(self._rewound)
         for name in names:
             with suppress(FileNotFoundError):
-                (self._folder / name).rename(unused(self._rewound / name))
+                file = self._folder / name
+                moves.append(Move(file, file.rename(unused(self._rewound / name))))
         sync_folder(self._rewound)
         sync_folder(self._folder)
         tell_of_going_back(names[0], self._rewound, len(names))
+        return moves
 
 
 def tell_of_going_back(name: str, rewound: Path, count: int) -> None:

@@ -18,8 +18,10 @@ class Signatures:
         self._handle, self._work, self._in_run_folder = handle, work, in_run_folder
         self._life = ""
 
-    def begin_life(self) -> None:
+    def begin_life(self) -> bool:
+        """Whether it could, for which it must write to the run's folder."""
         self._life = self._life or lives.begin_life(self._handle.path, self._handle.folder_id)
+        return bool(self._life)
 
     def sign(self) -> None:
         if self._life:
@@ -38,6 +40,14 @@ class Signatures:
             crossing != handle.crossing
             and lives.may_have_gone_on(handle.path, handle.folder_id, life)
             for life, crossing, _ in (file.name.split(".") for file in self._work.glob("*.life"))
+        )
+
+    def may_be_anothers(self) -> bool:
+        """A twin or a restored backup may have chosen another `--out` to spare these very files."""
+        crossings = {file.name.split(".")[1] for file in self._work.glob("*.life")}
+        has_crossed = self._handle.crossing not in (crossings or {""})
+        return not self._in_run_folder and (
+            has_crossed or self.are_a_twins() or bool(self.abandoned(1))
         )
 
     def abandoned(self, every: Period) -> dict[Path, int | None]:

@@ -54,7 +54,7 @@ class Writers:
 
     @property
     def lock(self) -> Path:
-        """For taking files back. Ranks that have joined share it, and take turns by the fence."""
+        """All who take files back share it, which shows that the fence's turns can be locked."""
         return self._folder / f"{self.history}.lock"
 
     def describe(self, folder_id: str, path: Path, ends_are_open: bool) -> None:

@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from gridlink.apps.archive.series import Record, order
+from gridlink.apps.archive.series import Move, Record, order
 from gridlink.apps.archive.zarr_store import ZarrStore
 
 log = logging.getLogger(__name__)
@@ -44,10 +44,10 @@ class ZarrSeries:
             log.warning("%s, so %s goes on in %s.", obstacle, self._input, self._name(last))
         self._store(last).append(draft)
 
-    def take_back(self, names: Sequence[str]) -> None:
+    def take_back(self, names: Sequence[str]) -> list[Move]:
         """They are the last ones."""
-        for store in reversed(self._stores().values()) if names else ():
-            store.take_back(names)
+        stores = [*self._stores().values()] if names else []
+        return [move for store in reversed(stores) for move in store.take_back(names)]
 
     def _stores(self) -> dict[int, ZarrStore]:
         pattern = re.compile(rf"{re.escape(self._input)}(?:\.([1-9]\d?\d?))?\.zarr")

@@ -5,6 +5,7 @@ written here because the library neither syncs a file nor appends to several arr
 Here a read's chunks go to disk first, and it exists once the consolidated metadata counts it.
 """
 
+import shutil
 import zlib
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
@@ -17,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.apps.archive.dataset import dataset
-from gridlink.apps.archive.series import Record, tell_of_going_back
+from gridlink.apps.archive.series import Move, Record, tell_of_going_back
 from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.exclusive import unused
 
@@ -47,12 +48,14 @@ class ZarrStore:
 
     def record(self, name: str) -> Record:
         """Without the fields that cannot be read."""
-        metadata, at, found = self._metadata(), self.names().index(name), {}
+        metadata, at = self._metadata(), self.names().index(name)
+        found = {"time_bnds": self._bounds()[at]} if "time_bnds/.zarray" in metadata else {}
         for key in _with_records(metadata) - {*_TIMES}:
             shape, dtype = (metadata[f"{key}/.zarray"][each] for each in ("shape", "dtype"))
             chunks = (_key([at, *level], len(shape)) for level in np.ndindex(*shape[1:-2]))
             with suppress(FileNotFoundError, zlib.error):
-                found[key] = np.stack([_unpacked(self._path / key / c, dtype) for c in chunks])
+                values = [_unpacked(self._path / key / chunk, dtype) for chunk in chunks]
+                found[key] = np.reshape(values, [1, *shape[1:]])
         return found
 
     def has(self, draft: Path) -> bool:
@@ -116,14 +119,15 @@ class ZarrStore:
         stored = _unpacked(self._path / area.name / _key([], area.ndim)).reshape(area.shape)
         return {area.dimensions: (stored > 0) & ~(area[:] > 0)}
 
-    def take_back(self, names: Collection[str]) -> None:
+    def take_back(self, names: Collection[str]) -> list[Move]:
         """From the first of them on."""
         wanted = set(names)
         for at, name in enumerate(self.names()):
             if name in wanted:
-                return self._cut(at, name)
+                return [self._cut(at, name)]
+        return []
 
-    def _cut(self, kept: int, name: str) -> None:
+    def _cut(self, kept: int, name: str) -> Move:
         """The store in `rewound` has all the times, but fields only in the records taken back."""
         metadata, copy = self._metadata(), unused(self._rewound)
         count = len(self._times(metadata, "time"))
@@ -137,6 +141,7 @@ class ZarrStore:
             sync_folder(copy.parent)
             sync_folder(self._path.parent)
         tell_of_going_back(name, copy.parent, count - kept)
+        return Move(self._path, copy, is_whole=not kept)
 
     def _link(self, metadata: _Metadata, records: range, copy: Path) -> None:
         fields = _with_records(metadata) - {*_TIMES}
@@ -144,7 +149,10 @@ class ZarrStore:
             make_folder(copy / key)
             for file in (self._path / key).glob("[0-9]*"):
                 if key not in fields or int(file.name.partition(".")[0]) in records:
-                    (copy / key / file.name).hardlink_to(file)
+                    (link := copy / key / ".link").unlink(missing_ok=True)
+                    link.hardlink_to(file)
+                    link.replace(copy / key / file.name)
+                    link.unlink(missing_ok=True)  # It stays if both were one file already.
             sync_folder(copy / key)
 
     def _changed(self, source: netCDF4.Dataset, old: _Metadata) -> str:
@@ -248,6 +256,15 @@ def _metadata_of(source: netCDF4.Dataset, old: _Metadata) -> _Metadata:
             added = {name: label for name, label in old[path].items() if name not in _OPTIONAL}
             metadata[path] = added | metadata[path]
     return metadata
+
+
+def rejoin(path: Path, rest: Path) -> None:
+    """Give a store back the records that were last cut off it."""
+    source = ZarrStore(rest, rest, str)
+    metadata, count = source._metadata(), len(source.names())
+    source._link(metadata, range(count), path)
+    _commit(path, metadata, count)
+    shutil.rmtree(rest.rename(unused(rest.with_name(".rejoined"))))
 
 
 def _commit(store: Path, metadata: _Metadata, records: int) -> None:

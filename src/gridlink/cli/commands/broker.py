@@ -119,8 +119,12 @@ def command(
         return status
 
     while share:
+        from gridlink import RunHandle
+        from gridlink.cli.abandoned_files import taking_back
+
         try:
-            status = run_share()
+            with taking_back(RunHandle(place)):
+                status = run_share()
         except NameTaken:
             continue
         except MachineLost as error:

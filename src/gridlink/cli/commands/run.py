@@ -86,6 +86,7 @@ def command(
 
     from gridlink import RunHandle
     from gridlink.apps.monitor.history import recording
+    from gridlink.cli.abandoned_files import taking_back
     from gridlink.cli.own_grids import refuse_other_grids
     from gridlink.config.quantities import wall_duration
     from gridlink.launch import supervisor
@@ -136,7 +137,7 @@ def command(
         launcher.their_end, launcher.on_finish = described.runtime, described.finish
         typer.echo(f"gridlink: Running {run_file}, with logs and data in {place.path}", err=True)
         echo = None if quiet else typer.echo
-        with recording(RunHandle(place)):
+        with taking_back(RunHandle(place)), recording(RunHandle(place)):
             status = supervisor.run(
                 launcher,
                 cwd=run_file.parent,

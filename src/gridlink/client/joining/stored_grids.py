@@ -69,11 +69,13 @@ def stored_digests(folder: RunFolder, component: str) -> set[str]:
     return set().union(*stored_grids(folder, component).values())
 
 
-def stored_grids(folder: RunFolder, component: str) -> dict[str, set[str]]:
+def stored_grids(
+    folder: RunFolder, component: str, view: ClusterMetadata | None = None
+) -> dict[str, set[str]]:
     """By name, the digests of the grids with which the component's ranks have joined."""
     if (carried := folder.inheritance_dir / component / COMPONENT_FILE).exists():
         return {name: {each} for name, each in load(carried, ComponentCarryover).digests.items()}
-    view, found = _view(folder), dict[str, set[str]]()
+    view, found = view or _view(folder), dict[str, set[str]]()
     for shard in view.footprints.get(component, {}).values():
         for name, each in shard.grids.items():
             found.setdefault(name, set()).update(each.digests)

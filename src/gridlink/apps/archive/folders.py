@@ -1,0 +1,36 @@
+"""What the run's folder keeps for its archivers: where each has written, and spare totals.
+
+A backup of the run then has both, wherever the archive is.
+"""
+
+import hashlib
+import os
+from pathlib import Path
+
+from gridlink import Link, RunHandle
+from gridlink.util.durable import make_folder, write_whole
+from gridlink.util.file_errors import StrictPath
+from gridlink.util.own_files import ONLY_OWNER_WRITES
+
+_NOTES = "archive-folders"
+
+
+def note_folder(handle: RunHandle, link: Link, out: Path) -> None:
+    """One that is inside the run's folder moves with it."""
+    home, out = handle.path.resolve(), out.resolve()
+    path = os.fsencode(out.relative_to(home) if out.is_relative_to(home) else out)
+    notes = home / _NOTES / f"{link.component}.{link.run_id}"
+    if not (note := notes / f"{hashlib.sha256(path).hexdigest()[:16]}.path").exists():
+        make_folder(notes, ONLY_OWNER_WRITES)
+        write_whole(note, path, 0o644)
+
+
+def known_folders(handle: RunHandle) -> list[Path]:
+    """Any of them may be gone, or another run's by now."""
+    noted = (os.fsdecode(note.read_bytes()) for note in handle.path.glob(f"{_NOTES}/*/*.path"))
+    return [StrictPath(handle.path, each) for each in sorted({"archive", *noted})]
+
+
+def spare_folder(handle: RunHandle, link: Link, work: Path) -> Path:
+    """For a second copy of the monthly totals in that `work` folder."""
+    return handle.path.resolve() / _NOTES / f"{link.component}.totals" / work.name

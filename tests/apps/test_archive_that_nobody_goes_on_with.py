@@ -1,0 +1,156 @@
+"""A rewind reaches the folders of finished guests, and those that an archiver has left."""
+
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+import xarray
+
+from gridlink.wire.folder import RunFolder
+from tests.apps.test_archive import start_archiver
+from tests.apps.test_archive_drafts_of_other_histories import restore
+from tests.apps.test_archive_files_moved_away import MEANS
+from tests.apps.test_archive_follows_the_present_history import MANY_CUTS, OCEAN, back_up
+from tests.apps.test_archive_formats import opened
+from tests.apps.test_archive_histories import NORTHERN, daily_job, put_daily, rewind
+from tests.apps.test_archive_jobs import copy_of
+from tests.harness import gridlink_command, wait_until
+
+CRASHES_AT_ITS_END = """
+import gridlink, os
+from tests.apps.test_archive_histories import NORTHERN, put_daily
+from tests.harness import wait_until
+with gridlink.join("ocean", grid=NORTHERN) as link:
+    print("joined", flush=True)
+    wait_until(lambda: os.path.exists("attached"))
+    put_daily(link, range(link.restart_time // 86400, 4), 100 * len(link.rewinds))
+    wait_until(lambda: os.path.exists("finished"))
+    link.rewinds or os._exit(1)
+"""
+
+
+def days(out, name="sea"):
+    sets = [*map(opened, out.glob(f"{name}.zarr"))]
+    sets += map(xarray.load_dataset, sorted(out.glob(f"{name}_*.nc")))
+    return [x for each in sets for x in each.x.max(["lat", "lon"]).values.round(3).tolist()]
+
+
+def attached_guest(run, *options):
+    guest = run.start(gridlink_command("archive", *options))
+
+    def has_attached():
+        return any(each.pid == guest.pid and each.call for each in run.status().ranks)
+
+    wait_until(lambda: not guest.alive or has_attached())
+    return guest
+
+
+def guest_job(run, put, *options):
+    with run.up().join("ocean", grid=NORTHERN) as ocean:
+        guest = attached_guest(run, *options)
+        put_daily(ocean, put)
+    guest.result(), run.down()
+
+
+def test_a_rewind_takes_back_the_files_in_a_folder_that_the_archiver_leaves(start_run, tmp_path):
+    run, folders = start_run(MANY_CUTS + MEANS, up=False), [tmp_path / "old", tmp_path / "new"]
+    daily_job(run, range(4)).result()
+    daily_job(run, [4, 5], "--out", folders[0]).result()
+    rewind(run, "2d")
+    daily_job(run, [2, 3], "--out", folders[1], value=100).result()
+    assert [*map(days, [run.dir / "archive", *folders])] == [[0, 1], [], [102, 103]]
+
+
+@pytest.mark.parametrize("format", ["netcdf4", "zarr"])
+def test_they_return_with_a_backup_from_before_the_rewind(start_run, tmp_path, format):
+    run, old = start_run(MEANS, up=False), tmp_path / "old"
+    options = "--format", format, "--monthly", "--out"
+    daily_job(run, range(32), *options, old).result()
+    back_up(run, tmp_path), rewind(run, "30d")
+    daily_job(run, [30, 31], *options, tmp_path / "trial", value=100).result()
+    assert (days(old), days(old / "monthly")) == ([*range(30)], [])
+    daily_job(restore(run, tmp_path), [32], *options, old).result()
+    assert (days(old), days(old / "monthly")) == ([*range(33)], [15])
+
+
+def test_a_trial_from_an_older_backup_leaves_the_first_folder_alone(start_run, tmp_path):
+    run, old = start_run(MEANS, up=False), tmp_path / "old"
+    daily_job(run, range(4), "--out", old).result()
+    back_up(run, tmp_path)
+    daily_job(run, [4], "--out", old).result()
+    rewind(restore(run, tmp_path), "2d")
+    daily_job(run, [2], "--out", tmp_path / "trial", value=100).result()
+    assert days(old) == [*range(5)]
+
+
+@pytest.mark.parametrize("is_far", [False, True], ids=["beside it", "out of its sight"])
+def test_so_does_a_copy_that_is_rewound(start_run, tmp_path, is_far):
+    run, out = start_run(OCEAN, up=False), tmp_path / "out"
+    guest_job(run, range(4), "--out", out, "--lag", "1d")
+    copy = copy_of(start_run, run, OCEAN)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        if is_far:
+            copy.dir = shutil.move(copy.dir, Path(place, "copy"))
+            copy.folder = RunFolder(copy.dir)
+            (tmp_path / "far/away").mkdir(parents=True)
+            run.dir.rename(tmp_path / "far/away/elsewhere")
+        for _ in "before its first start", "and after":
+            rewind(copy, "2d")
+            copy.up().down()
+    assert days(out, "ocean_surface") == [*range(4)]
+
+
+def test_a_rewind_takes_back_the_days_of_a_guest_that_has_finished(start_run, tmp_path):
+    guest_job(run := start_run(OCEAN, up=False), range(4), "--out", tmp_path / "out")
+    rewind(run, "2d")
+    assert days(tmp_path / "out", "ocean_surface") == [0, 1]
+
+
+def test_so_does_a_job_that_rewinds_by_itself(start_run, tmp_path):
+    text = f'run.end = "4d"\nstorage.recover = "together"{OCEAN}command = "{sys.executable} o.py"'
+    run = start_run(text, up=False)
+    (run.path / "o.py").write_text(CRASHES_AT_ITS_END)
+    job = run.start(gridlink_command("run", run.file, "--dir", run.dir))
+    wait_until(lambda: "joined" in job.output)
+    guest = attached_guest(run, "--out", tmp_path / "out")
+    (run.path / "attached").touch(), guest.result(), (run.path / "finished").touch()
+    assert "Reads moved to" in job.result()
+    assert days(tmp_path / "out", "ocean_surface") == [0, 1]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--lag 0",
+        "--lag 1d",
+        "--lag 1d --reduce max --grid 6x2 --format zarr",
+        "--lag 1d --grid 4x2 --region 0,90,10,80",
+        "--lag 1d --region 0,90,-80,80",
+    ],
+)
+def test_a_guest_of_0_6_0_loses_just_its_abandoned_days(start_run, options):
+    run = start_run(MEANS)
+    with run.join("ocean", grid=NORTHERN) as ocean:
+        guest, rank = attached_guest(run, *options.split()), start_archiver(run)
+        put_daily(ocean, range(4))
+    guest.result(), rank.result(), run.down()
+    (run.dir / "archive/.gridlink/ocean_surface.writers/ends").unlink()
+    rewind(run, "2d")
+    daily_job(run, [2]).result()
+    assert days(run.dir / "archive", "ocean_surface") == [0, 1]
+
+
+def test_a_late_guest_is_refused_days_that_0_6_0_may_have_written_after_a_backup(
+    start_run, tmp_path
+):
+    run, options = start_run(OCEAN, up=False), ("--out", out := tmp_path / "out")
+    guest_job(run, [0, 1], *options), back_up(run, tmp_path), guest_job(run, [2, 3], *options)
+    for signature in out.glob(".gridlink/*/*.life"):
+        signature.write_text("")
+    with restore(run, tmp_path).up().join("ocean", grid=NORTHERN) as ocean:
+        put_daily(ocean, range(2, 8), 100)
+        guest = attached_guest(run, *options)
+    assert guest.wait() == 1
+    assert "what followed a backup" in guest.output
