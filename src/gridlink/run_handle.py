@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from gridlink.client import admin
+from gridlink.client.finality import await_finality
 from gridlink.client.join import as_archiver
 from gridlink.client.joining.mask_gate import note_masks
 from gridlink.client.joining.stored_grids import (
@@ -87,6 +88,10 @@ class RunHandle:
     def fence(self, link: Link, folder: Path, passes: str) -> Fence:
         """A way into the folder that is closed to this link once another has its rank."""
         return fence_for(link, folder, passes)
+
+    def await_finality(self, link: Link) -> None:
+        """For a guest that has made its last read: wait while this job may yet rewind past that."""
+        await_finality(link)
 
     def history(self, timeout: float = 10) -> tuple[tuple[str, ...], tuple[int, ...]]:
         """The `run_id` of each run that it is a copy of, and last its own; and its rewinds."""

@@ -1,6 +1,8 @@
 """A rewind reaches the folders of finished guests, and those that an archiver has left."""
 
+import os
 import shutil
+import signal
 import sys
 import tempfile
 from pathlib import Path
@@ -115,7 +117,9 @@ def test_so_does_a_job_that_rewinds_by_itself(start_run, tmp_path):
     job = run.start(gridlink_command("run", run.file, "--dir", run.dir))
     wait_until(lambda: "joined" in job.output)
     guest = attached_guest(run, "--out", tmp_path / "out")
-    (run.path / "attached").touch(), guest.result(), (run.path / "finished").touch()
+    (run.path / "attached").touch()
+    wait_until((tmp_path / "out/ocean_surface_1980-01-03.nc").exists)
+    os.kill(guest.pid, signal.SIGINT), guest.wait(), (run.path / "finished").touch()
     assert "Reads moved to" in job.result()
     assert days(tmp_path / "out", "ocean_surface") == [0, 1]
 

@@ -3,10 +3,8 @@
 import pytest
 
 import gridlink
-from gridlink.client import admin
 from gridlink.config.runfile import load
 from gridlink.launch.rewind import rewind
-from tests.harness import gridlink_command, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.stories import values
 
@@ -20,22 +18,6 @@ ranks = 1
 checkpoint_every = "{cuts}"
 outputs.out = {{ fields = ["x"], {output} }}
 """
-
-
-@open_bug("cuts21/07")
-def test_a_guest_archiver_that_has_finished_keeps_no_abandoned_day(story):
-    run = story(RUN.format(end=3, cuts="2d", output='every = "1d"'))
-    ocean = run.link("ocean")
-    words = "--from", "ocean.out", "--every", "1d", "--reduce", "instant", "--out", "archive"
-    guest = run.start(gridlink_command("archive", "--dir", run.dir, *words))
-    wait_until(lambda: any(rank.state == "waiting" for rank in run.status().ranks))
-    for day in range(3):
-        ocean.put("out", day * DAY, {"x": values(day)})
-    ocean.checkpoint(2 * DAY)
-    assert guest.wait() == 0, guest.output
-    ocean.abort()
-    assert admin.rewind(run.folder, None)[0] == 2 * DAY
-    promised(len(files := [*run.path.glob("archive/*.nc")]) == 2, files)
 
 
 @open_bug("cuts21/03")

@@ -84,18 +84,38 @@ def test_a_guest_archiver_goes_back_with_the_run(start_run):
         wait_for("archive/*.nc", 12)
     """
     run = prepare(start_run, TOGETHER + component("ocean", PUTS), ocean=ocean)
+    assert archived_by_a_guest(run) == pytest.approx([0, 1, 2, 3, *range(104, 112)])
+
+
+def test_so_does_one_that_has_made_its_last_read(start_run):
+    ocean = """
+        Path("joined").touch(), wait_for("attached")
+        for day in days(link):
+            if day == 11:
+                wait_for("archive/*.nc", 12)
+                time.sleep(0 if link.rewinds else 2)  # A guest that does not stay has then gone.
+                crash_once()
+        wait_for("left")
+    """
+    run = prepare(start_run, TOGETHER + component("ocean", PUTS), ocean=ocean)
+    assert archived_by_a_guest(run) == pytest.approx([*range(8), *range(108, 112)])
+
+
+def archived_by_a_guest(run):
     supervisor = run.start(gridlink_command("run", run.file, "--dir", run.dir))
     wait_until((run.path / "joined").exists)
     words = "--from", "ocean.out", "--every", "1d", "--reduce", "instant", "--out", "archive"
     guest = run.start(gridlink_command("archive", "--dir", run.dir, *words))
     wait_until(lambda: any(r.state == "waiting" for r in run.status().ranks))
     (run.path / "attached").touch()
-    assert (supervisor.wait(), guest.wait()) == (0, 0), guest.output
+    assert guest.wait() == 0, guest.output
+    (run.path / "left").touch()
+    assert supervisor.wait() == 0, supervisor.output
     found = []
     for file in sorted(run.path.glob("archive/*.nc")):
         with netCDF4.Dataset(file) as data:
             found.append(data["x"][:].mean())
-    assert found == pytest.approx([0, 1, 2, 3, *range(104, 112)])
+    return found
 
 
 def test_a_guest_viewer_goes_back_with_the_run(start_run):
