@@ -93,6 +93,24 @@ def test_a_broken_heap_is_refused_before_the_library_loops_on_it(tmp_path):
     assert "a heap is broken" in refusal(tmp_path / "heap.nc")
 
 
+def test_one_in_the_middle_of_a_large_file_ends_the_process_with_its_cause(tmp_path):
+    with netCDF4.Dataset(path := tmp_path / "heap.nc", "w") as file:
+        for name in "first", "last":
+            file.createDimension(name, 1 << 20)
+            file.createVariable(name, "f8", name)[:] = 1
+            file.createVariable(f"on_{name}", "f8", name)  # Its list of dimensions needs a heap.
+            file.sync()
+    damaged = bytearray(path.read_bytes())
+    heap = damaged.index(b"GCOL")
+    assert 4 << 20 < heap < len(damaged) - (4 << 20)
+    damaged[heap + 24] = 255
+    path.write_bytes(damaged)
+    command = sys.executable, "-c", f"import gridlink; gridlink.Grid.from_file('{path}')"
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+    assert done.returncode == 1
+    assert f"{path}: the file is damaged (a heap is broken" in done.stderr
+
+
 @pytest.mark.parametrize(
     ("content", "cause"),
     [

@@ -1,14 +1,10 @@
 """Open bugs of arrays, grids and forcing."""
 
-import io
-import struct
-
 import numpy as np
 import xarray
 
 from gridlink import Grid, GridlinkError, UsageError
 from gridlink.config.spec import FieldSpec
-from gridlink.grids.files.hdf5 import check_heaps
 from tests.bindings import test_stand_in_in_a_chain as chain
 from tests.bindings.forced import DAY, run_file
 from tests.bindings.netcdf_files import dataset, grid_of
@@ -71,17 +67,6 @@ def test_a_reduced_grid_may_have_a_rank_whose_rows_line_up(start_run):
     found = outcome(exchange)
     assert not isinstance(found, GridlinkError) or "parallels=True" in str(found)
     promised(not isinstance(found, GridlinkError), found)
-
-
-@open_bug("grid-files")
-def test_a_broken_heap_is_found_in_the_middle_of_a_large_file():
-    """HDF5 would walk it for ever."""
-    data = bytes(5 << 20) + b"GCOL\1\0\0\0" + struct.pack("<Q", 4096) + bytes(5 << 20)
-    try:
-        check_heaps(io.BytesIO(data), len(data))
-    except ValueError:
-        return
-    promised(False, "it is passed on to the library")
 
 
 @open_bug("clients20/11")

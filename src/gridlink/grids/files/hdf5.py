@@ -4,10 +4,20 @@ On opening a file the library walks the objects of its global heaps. If a damage
 zeros, it takes steps of no bytes for ever, and cannot be interrupted.
 """
 
+import logging
+import os
 import re
 import struct
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from itertools import takewhile
+from pathlib import Path
 from typing import BinaryIO
 
+log = logging.getLogger(__name__)
+_SLOW = 5.0
+"""Seconds for an opening."""
 _SEARCHED = 4 << 20
 """Bytes at each end of the file. Heaps are written when variables are defined."""
 
@@ -25,8 +35,38 @@ def is_hdf5(stream: BinaryIO) -> bool:
 
 
 def check_heaps(stream: BinaryIO, length: int) -> None:
-    """Raises ValueError for a heap that cannot be walked to its end."""
-    for start in {0, max(0, length - _SEARCHED)}:
+    """Raises ValueError for a heap near either end of the file that cannot be walked."""
+    _walk(stream, {0, max(0, length - _SEARCHED)})
+
+
+@contextmanager
+def watched(path: Path) -> Iterator[None]:
+    """Around the library's opening. Only if that is slow are all a file's gigabytes searched.
+
+    Nothing but the end of the process gets it out of the library's loop.
+    """
+
+    def search() -> None:
+        with suppress(OSError), path.open("rb") as stream:
+            starts = range(0, path.stat().st_size if is_hdf5(stream) else 0, _SEARCHED // 2)
+            try:
+                _walk(stream, takewhile(lambda _: not timer.finished.is_set(), starts))
+            except ValueError as error:
+                if not timer.finished.wait(_SLOW):
+                    log.error("%s: the file is damaged (%s). Copy or write it again.", path, error)
+                    os._exit(1)
+
+    timer = threading.Timer(_SLOW, search)
+    if path.stat().st_size > _SEARCHED:
+        timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
+
+
+def _walk(stream: BinaryIO, starts: Iterable[int]) -> None:
+    for start in starts:
         stream.seek(start)
         data = stream.read(_SEARCHED)
         walked = 0

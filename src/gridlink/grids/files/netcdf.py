@@ -250,7 +250,7 @@ def open_file(path: str | os.PathLike[str]) -> Iterator[File]:
     depend_on(path)
     image: Any = _check_format(path)
     with _LIBRARY, np.errstate(all="ignore"):
-        with _reading(path):
+        with _reading(path), hdf5.watched(path):
             # The path is absolute, so it is never taken for a URL.
             dataset = netCDF4.Dataset(path.resolve(), memory=image)
         try:
