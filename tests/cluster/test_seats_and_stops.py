@@ -139,14 +139,23 @@ def test_a_seed_that_has_found_the_store_slow_gives_the_coordinator_longer():
     assert store.swap.call_count == 1
 
 
-@pytest.mark.parametrize(("kind", "is_same"), [("nfs4", True), ("ext4", False)])
-def test_a_cloned_volume_is_not_a_second_mount(monkeypatch, kind, is_same):
-    folders = [
-        Mock(stat=Mock(return_value=Mock(st_ino=7, st_dev=n, st_ctime_ns=9))) for n in (1, 2)
-    ]
+@pytest.mark.parametrize(("kind", "is_same"), [("nfs4", True), ("nfs4", False), ("ext4", False)])
+def test_a_cloned_volume_is_not_a_second_mount(monkeypatch, tmp_path, kind, is_same):
+    class Mounted(type(tmp_path)):
+        def stat(self, **how):
+            """A snapshot keeps inodes and times."""
+            is_root = self.parent == tmp_path
+            return (
+                Mock(st_ino=7, st_dev=self.name, st_ctime_ns=9) if is_root else super().stat(**how)
+            )
+
+    one, other = folders = [Mounted(tmp_path, name) for name in ("one", "other")]
+    one.mkdir()
+    other.symlink_to(one) if is_same else other.mkdir()
     table = dict.fromkeys(folders, mounts.Mount(os.sep, kind, []))
     monkeypatch.setattr(mounts, "mounts_of", lambda _: table)
     assert identity._same_folder(*folders) == is_same
+    assert not any(other.iterdir())
 
 
 def test_three_sound_disks_all_resume_and_none_is_erased(seeds):  # noqa: F811

@@ -1,12 +1,9 @@
 """A clone, or a disk of an undone job, that looks just like a sound one."""
 
 import shutil
-from pathlib import Path
-from unittest.mock import Mock
 
 from gridlink.client import admin
 from gridlink.cluster.store.embedded_etcd import hearsay
-from gridlink.wire import identity
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import wait_until
@@ -15,18 +12,6 @@ from tests.launch.runs import free_seeds
 from tests.launch.test_identity_apart import Job, start
 from tests.launch.test_voters import voters
 from tests.runs.stories import pair, put
-
-
-@open_bug("tools20-05-a-cloned-volume-kept-the-run-id")
-def test_a_clone_that_a_file_server_exports_is_not_a_second_mount(monkeypatch):
-    """A snapshot keeps inodes and times. Only the exports' names differ."""
-    folders, table = [], []
-    for device, point in enumerate(["/original", "/clone"]):
-        stat = Mock(return_value=Mock(st_ino=7, st_dev=device, st_ctime_ns=9))
-        folders.append(Mock(stat=stat, resolve=Mock(return_value=Path(point, "run"))))
-        table.append(Mock(device=f"server:{point}", mountpoint=point, fstype="nfs4", opts="rw"))
-    monkeypatch.setattr("psutil.disk_partitions", lambda **_: table)
-    promised(not identity._same_folder(*folders), "they pass for one folder")
 
 
 @open_bug("voters-16-a-leftover-voter-undid-a-restore")

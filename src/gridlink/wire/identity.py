@@ -110,4 +110,20 @@ def _same_folder(one: Path, other: Path) -> bool:
     from gridlink.util.mounts import mounts_of
 
     local = [mount for mount in mounts_of([one, other]).values() if mount.kind in _LOCAL]
-    return first.st_ctime_ns == second.st_ctime_ns and len(local) < 2
+    if len(local) == 2:
+        return False
+    with suppress(OSError):
+        return _shows_a_new_file(one, other)
+    return first.st_ctime_ns == second.st_ctime_ns
+
+
+def _shows_a_new_file(one: Path, own: Path) -> bool:
+    """A clone that a file server exports has its original's inodes and times, but not its changes.
+
+    No client's cache can deny a name that it has never been asked for.
+    """
+    (probe := own / f".probe-{new_id()}").touch(0o600)
+    try:
+        return (one / probe.name).exists()
+    finally:
+        probe.unlink()
