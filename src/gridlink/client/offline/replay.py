@@ -42,6 +42,7 @@ from gridlink.client.offline.recording_file import (
     take_back,
     take_back_coverages,
 )
+from gridlink.client.offline.track_signatures import TrackSignatures
 from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.client.presence import fence_for
 from gridlink.client.putting.closing_put import ClosingPut
@@ -84,13 +85,14 @@ class RecordingLink(Link):
     def __init__(self, root: Path, who: str, own: Registration, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._root, self._who, self._shares = root, who, own.grids
-        self._files: dict[str, list[Track | Sent | Windows]] = {}
+        self._writes: dict[str, list[Callable[[Frame], None]]] = {}
         self._tracks: dict[str, Track] = {}
         self._began_at = self.restart_time
         self._noted: set[str] = set()
         """The inputs of which this life has recorded which cells have sources."""
         try:
             self._fence = fence_for(self, root, ".passes")
+            self._signatures = TrackSignatures(self.folder)
             self._write(self._fence.open)
             self._write(self._prepare)
         except BaseException as error:
@@ -117,9 +119,10 @@ class RecordingLink(Link):
             if counted := of_counted(coupling):
                 files.append(CountedTrack.create(root, counted, share))
             self._tracks[name] = track = Track.create(root, coupling, share)
-            self._files[name] = [*files, track]  # The track vouches for those before it.
+            self._writes[name] = [file.write for file in files]  # The track vouches for these.
+            self._writes[name].append(partial(self._signatures.write, track, coupling))
             if self.rank == BUDGET_RANK:
-                self._files[name].append(Windows(root, coupling))
+                self._writes[name].append(Windows(root, coupling).write)
 
     def _refuse_renamed_components(self, inputs: Mapping[str, Coupling]) -> None:
         """A replay names all its frames' components by the last run file."""
@@ -156,8 +159,8 @@ class RecordingLink(Link):
                 reached = self._inputs[input].reached()
                 self._write(partial(self._tracks[input].note_sources, reached), deadline)
                 self._noted.add(input)
-            for file in self._files[input]:
-                self._write(partial(file.write, frame), deadline)
+            for write in self._writes[input]:
+                self._write(partial(write, frame), deadline)
             return keep(frame)
 
         return super().get(input, t, timeout, out, keep=record, deliver=deliver)
