@@ -88,7 +88,9 @@ def test_the_mean_is_the_models_and_extremes_and_windows_are_called_what_they_ar
     with run.join("air", grid=Grid.rectilinear(LON, LAT, sea)) as link:
         for t in range(0, 86401, 21600):
             link.put("state", t, {"sst": sst})
-        labels = ["2030-03-01 00:00"] * 2 + ["mean of 2030-02-28 00:00 to 2030-02-28 18:00"]
+        labels = ["2030-03-01 00:00"] * 2 + [
+            "mean of the 4 puts from 2030-02-28 00:00 through 2030-02-28 18:00"
+        ]
         for number, label in enumerate(labels):
             page.get_by_role("button", name="sst").nth(number).click()
             expect(page.locator("#subtitle")).to_contain_text(("now", "spread", "daily")[number])

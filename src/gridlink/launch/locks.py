@@ -11,7 +11,8 @@ import fcntl
 import os
 import socket
 import struct
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
@@ -31,6 +32,8 @@ from gridlink.wire.sockets import is_listening
 FORK_SERVER = "gridlink-nurse"
 """The process name of local brokers' parent."""
 
+_LINGERING = "lingering"
+_LEAVING_PATIENCE = 60.0
 _FLOCK = struct.Struct("hhqqi4x")
 _WHOLE_FILE = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
 _NO_LOCKS = {errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP, errno.EINVAL, 524}
@@ -76,11 +79,29 @@ def _refuse_other_release(folder: RunFolder) -> None:
 def sole_supervisor(folder: RunFolder) -> Iterator[None]:
     folder.secure()
     with outwaiting(open)(folder.path / "run.lock", "ab", opener=_private) as file:
-        try:
-            outwaiting(_lock)(file, fcntl.F_OFD_SETLK)
-        except (BlockingIOError, PermissionError):
-            raise ConfigError(f"Another `gridlink run` is using {folder.path}.") from None
+        deadline = 0.0
+        with suppress(FileNotFoundError):
+            (folder.path / _LINGERING).unlink()
+            deadline = time.monotonic() + _LEAVING_PATIENCE
+        while True:
+            with suppress(BlockingIOError, PermissionError):
+                outwaiting(_lock)(file, fcntl.F_OFD_SETLK)
+                break
+            if time.monotonic() > deadline:
+                raise ConfigError(f"Another `gridlink run` is using {folder.path}.")
+            time.sleep(0.1)
         yield
+
+
+def linger(folder: RunFolder) -> Callable[[], bool]:
+    """For a supervisor whose job has ended. Gives whether the next one has asked it to leave."""
+    try:
+        (folder.path / _LINGERING).touch(0o600)
+    except OSError:
+        return lambda: False
+    return lambda: (
+        os.path.exists(folder.token_file) and not os.path.exists(folder.path / _LINGERING)
+    )
 
 
 @contextmanager

@@ -10,6 +10,8 @@ from msgspec import Struct
 from gridlink import errors
 from gridlink.wire.status import Timing
 
+SUSPENDED = "stopped by a signal or a debugger"
+"""A rank's `reason`."""
 BRIEF = 1.25
 """A get that is younger may be a poll of under a second, or one whose `Cancel` is on its way."""
 

@@ -1,5 +1,7 @@
 """When and where each field first held NaN or infinity."""
 
+from collections.abc import Collection
+
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
@@ -48,6 +50,14 @@ class Alarms:
             for each in self.raised
             if each.time < cut
         ]
+
+    def inherit(self, earlier: "Alarms", name: str, fields: Collection[str]) -> None:
+        """All that those have learned of these fields of one input."""
+        keys = {(name, field) for field in fields}
+        self._always_bad |= {key: bad for key, bad in earlier._always_bad.items() if key in keys}
+        self._began |= {key: time for key, time in earlier._began.items() if key == name}
+        raised = self.raised + [each for each in earlier.raised if (each.input, each.field) in keys]
+        self.raised = sorted(raised, key=earlier.raised.index)
 
     def check(self, name: str, snapshot: Snapshot, grid: Grid) -> list[Timer]:
         """The alarms that this snapshot raises. It takes the place of any that is not earlier."""

@@ -45,6 +45,7 @@ class SnapshotHistory:
         while own and own[-1].time >= time:
             self._used -= own.pop().nbytes
 
-    def snapshots(self, name: str) -> list[Snapshot]:
+    def snapshots(self, name: str, field: str = "") -> list[Snapshot]:
+        """A field that a later job has added is only in the later ones."""
         with self._lock:
-            return list(self._pages.get(name, ()))
+            return [each for each in self._pages.get(name, ()) if not field or field in each.fields]

@@ -39,6 +39,21 @@ class Edition:
         self.rewinds: int | None = None
         """How many the run had had when the viewer last looked."""
 
+    def succeeded_by(self, inputs: list[dict[str, Any]], history: int) -> "Edition":
+        """It keeps the pictures of the fields that are listed alike in both, on the same map."""
+        new, before = Edition(inputs, history), {each["name"]: each for each in self.inputs}
+        new.rewinds = self.rewinds
+        for entry in inputs:
+            name, old = entry["name"], before.get(entry["name"], {})
+            if old | {"fields": []} != entry | {"fields": []}:
+                continue
+            fields = [each["name"] for each in entry["fields"] if each in old["fields"]]
+            new.alarms.inherit(self.alarms, name, fields)
+            for snapshot in self.kept.snapshots(name):
+                if pictures := {n: each for n, each in snapshot.fields.items() if n in fields}:
+                    new.kept.add(name, msgspec.structs.replace(snapshot, fields=pictures))
+        return new
+
     def follow(self, rewinds: Sequence[int]) -> None:
         """Forget what the run's rewinds have abandoned."""
         if unheeded := rewinds[self.rewinds or 0 :]:
@@ -64,7 +79,7 @@ class Site:
         """The edition for this consumer's reads. Earlier snapshots stay if they fit."""
         inputs = [_entry(each, grids[each.input.grid]) for each in consumer.couplings.values()]
         if inputs != self._edition.inputs:
-            self._edition = Edition(inputs, self._history)
+            self._edition = self._edition.succeeded_by(inputs, self._history)
         return self._edition
 
     def follow(self, rewinds: Sequence[int]) -> None:
@@ -100,7 +115,7 @@ class Site:
             case "/api/status":
                 answer = self._status(edition)
             case "/api/times":
-                snapshots = edition.kept.snapshots(query["input"])
+                snapshots = edition.kept.snapshots(query["input"], query.get("field", ""))
                 answer = [{"time": s.time, "label": s.label, "serial": s.serial} for s in snapshots]
             case "/api/field":
                 picture, level = _picture(edition.kept, query), int(query["level"])
@@ -139,7 +154,8 @@ def _picture(kept: SnapshotHistory, query: Query) -> Picture:
 
 def _series(kept: SnapshotHistory, query: Query) -> dict[str, list[float]]:
     """One cell through all the kept snapshots. In JSON, null stands for anything but a number."""
-    snapshots, place = kept.snapshots(query["input"]), (int(query["level"]), int(query["cell"]))
+    snapshots = kept.snapshots(query["input"], query["field"])
+    place = int(query["level"]), int(query["cell"])
     values = [float(each.fields[query["field"]].values[place]) for each in snapshots]
     return {"times": [each.time for each in snapshots], "values": values}
 

@@ -11,7 +11,7 @@ from gridlink import Frame
 from gridlink.apps.viewer.figures import Figures, figures_of
 from gridlink.dates import time_label
 from gridlink.geometry import Floats
-from gridlink.spec import Coupling, RunSpec
+from gridlink.spec import Coupling, MergedCoupling, RunSpec, count_due
 
 _FIGURES_BYTES = 160
 _REDUCTIONS = {"mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
@@ -59,5 +59,9 @@ def snapshot_of(run: RunSpec, coupling: Coupling, frame: Frame, area: Floats) ->
     first, last = frame.window
     label = time_label(run, last)
     if first < last:
-        label = f"{_REDUCTIONS[spec.reduce]} of {time_label(run, first)} to {label}"
+        puts = count_due(coupling.output.every, first, last) + 1
+        # Parts of a merge have periods of their own, and an edit may have changed the period.
+        is_counted = not (spec.windows or isinstance(coupling, MergedCoupling))
+        which = f"the {f'{puts} ' * is_counted}puts from {time_label(run, first)} through {label}"
+        label = f"{_REDUCTIONS[spec.reduce]} of {which}"
     return Snapshot(last, label, pictures)

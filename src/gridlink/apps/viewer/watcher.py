@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 
@@ -158,8 +159,13 @@ def _sighting(run: RunSpec, status: Status) -> Sighting:
         standstill = _FINISHED
     elif sum(broker.state != "down" for broker in status.brokers) < 2:
         standstill, held = _FEW_BROKERS, {each.name for each in status.components}
+    view = overview(run, status)
+    suspended = Counter(r.component for r in status.ranks if r.suspended and r.state == "running")
+    for card in (each for each in view.components if suspended[each.name]):
+        states = Counter(card.states, suspended=suspended[card.name])
+        card.states, card.sypd = states - Counter(running=suspended[card.name]), None
     return Sighting(
-        overview=overview(run, status),
+        overview=view,
         generation=status.generation,
         rewinds=status.rewinds,
         at=time.time(),

@@ -12,6 +12,7 @@ from gridlink.broker.sessions import RankSession, Waiting
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.report import (
     BRIEF,
+    SUSPENDED,
     RankReport,
     Wait,
     WaitEdge,
@@ -82,7 +83,7 @@ def report(
             for asked in session.asked.values():
                 asked.failure = None
             stopped = not found.wait and found.idle > _IDLE and session.peer.is_stopped()
-            found.reason = "stopped by a signal or a debugger" if stopped else session.reason
+            found.reason = SUSPENDED if stopped else session.reason
         if member or found.away == 0:
             ranks.append(found)
     omit_repeated_shards(ranks)

@@ -8,7 +8,7 @@ from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.coupling import Coupling
 from gridlink.config.times.periods import count_due
-from gridlink.wire.report import Health, ProgressSummary, RankReport
+from gridlink.wire.report import SUSPENDED, Health, ProgressSummary, RankReport
 from gridlink.wire.status import (
     BrokerStatus,
     Cause,
@@ -146,6 +146,7 @@ def _rank(
         time=report.time,
         one_copy=report.one_copy,
         away=report.away or 0.0,
+        suspended=report.reason == SUSPENDED,
     )
 
 

@@ -50,7 +50,7 @@ function component({ name, role, sypd, states, time, shares }, instead) {
   bar.title = Object.entries(shares ?? {}).map(([kind, share]) => `${number(share * 100, 3)}% ${kind}`).join(", ");
   return element("div", "card",
     element("div", "row", element("b", "grow", name, element("span", "quiet", role && ` ${role}`)), speed),
-    element("div", "row quiet", element("span", `grow ${states.lost ? "toned fault" : states.held ? "toned slow" : ""}`, tally(states)), time),
+    element("div", "row quiet", element("span", `grow ${states.lost ? "toned fault" : states.held || states.suspended ? "toned slow" : ""}`, tally(states)), time),
     bar);
 }
 
