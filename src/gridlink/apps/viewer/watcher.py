@@ -162,7 +162,7 @@ def _sighting(run: RunSpec, status: Status) -> Sighting:
     view = overview(run, status)
     suspended = Counter(r.component for r in status.ranks if r.suspended and r.state == "running")
     for card in (each for each in view.components if suspended[each.name]):
-        states = Counter(card.states, suspended=suspended[card.name])
+        states = Counter(card.states) + Counter(suspended=suspended[card.name])
         card.states, card.sypd = states - Counter(running=suspended[card.name]), None
     return Sighting(
         overview=view,

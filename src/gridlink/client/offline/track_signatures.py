@@ -49,10 +49,10 @@ class TrackSignatures:
         folder = own.path.parent
 
         def abandoned() -> list[tuple[Path, str, int]]:
-            names = ((file, *file.name.split(".")) for file in folder.glob("[!.]*.*.*.life"))
+            names = ((file, file.name.split(".")) for file in folder.glob("[!.]*.*.*.life"))
             return [
                 (file, stem, int(first))
-                for file, stem, first, life, _ in names
+                for file, (stem, first, life, _) in names
                 if is_abandoned(self._folder.path, self._place, life)
             ]
 
