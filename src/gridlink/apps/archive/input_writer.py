@@ -189,7 +189,7 @@ class InputWriter:
     def _part(self, t: int, band: range, frame: Frame | None) -> tuple[_Parts, _Parts]:
         """A band without sources has no frame."""
         place, (target, layout) = self._place, self._version(t)
-        is_same = frame is None or frame.repeated or self._outlived_a_rewind(t)
+        is_same = frame is None or self._is_exact_repeat(frame) or self._outlived_a_rewind(t)
         if frame is None:
             frame = without_sources(self._coupling, self._grid, band, t)
         if (layout, band) not in self._fitters:
@@ -293,6 +293,11 @@ class InputWriter:
                 reads += tuple(map(coupling.first_abandoned, cuts))
             return [place.bounds(t)[0] for t in reads]
         return []
+
+    def _is_exact_repeat(self, frame: Frame) -> bool:
+        """After a power cut, a producer under `keep-first` may have put other values."""
+        producers = (self._link.run.components[p.producer] for p in self._coupling.each_part())
+        return frame.repeated and all(each.replay != "keep-first" for each in producers)
 
     def _outlived_a_rewind(self, t: int) -> bool:
         """Its puts are before the cut. But with checkpoints it is made again."""
