@@ -14,6 +14,6 @@
 
 **Test.** tests/runs/test_values_of_methods.py, `test_a_budget_counts_the_column_that_a_halo_repeats`.
 
-**What is left.** A replay on several ranks still goes by the lowest index, since its ranks do not know each
-other's halos. That is open, and no fix was tried: a recording would have to store them.
-tests/known_issues/test_replays_and_totals.py shows it.
+**In a replay** ranks do not know each other's halos. So a recording with a budget now notes the cells that each rank owned,
+and the copy that counted in the run counts in the replay. An older recording still goes by the lowest index. Test:
+`test_a_replays_budget_counts_the_column_that_another_ranks_halo_repeats`, in tests/runs/test_recording_of_own_corners.py.

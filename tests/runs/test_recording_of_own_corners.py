@@ -62,6 +62,7 @@ def test_without_recorded_corners_only_a_lone_rank_has_a_budget(story, tape, mon
     halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
     live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
     monkeypatch.setattr(recording_file, "_geometry", lambda _: None)
+    monkeypatch.setattr(recording_file, "_recorded_as_owned", lambda _: None)
     half, whole = first_frames(tape.replay(**c) for c in (halves[1], columns(0, 14, width=14)))
     assert half["x"].tolist() == live[1]["x"].tolist()
     with pytest.raises(DataLost, match="replay on one rank"):
@@ -101,3 +102,17 @@ def test_a_get_that_raises_leaves_out_as_it_was(story, tape):
         with pytest.raises(KeyboardInterrupt):
             make().get("ocean", 0, out=out, keep=interrupted)
         assert (out["x"] == -1).all()
+
+
+def test_a_replays_budget_counts_the_column_that_another_ranks_halo_repeats(story, tape):
+    def received(link):
+        frames = first_frames(link(rank=rank, **half) for rank, half in enumerate(halves))
+        return sum(frame.budget("x").received for frame in frames)
+
+    run = story(pair(air={"ranks": 2}, budget=True))
+    put(run.link("ocean"), 0)
+    halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
+    for half in halves:
+        half["halo"] = np.isin(half["cells"] % 14, (0, 13))
+    live = received(lambda **options: tape.record(run, **options))
+    assert received(tape.replay) == pytest.approx(live, 1e-14)

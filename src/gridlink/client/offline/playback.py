@@ -60,6 +60,7 @@ class Playback:
     def __init__(self, root: Path, coupling: Coupling, share: LocalCells, rank: int) -> None:
         self._rank, self._sent = rank, Sent(root, coupling)
         self._windows = Windows(root, coupling)
+        tracks = Track.find(root, coupling, share)  # It refuses another grid.
         marked = with_recorded_repeats(root, coupling, share)
         self._knows_repeats = marked is not None
         self._areas = None if marked is None else budget_areas(coupling, marked)
@@ -72,7 +73,7 @@ class Playback:
         self._of_idle_ranks = np.zeros_like(self._absent)
         """The cells that a rank with no sources at all has recorded."""
         recorded, noted, sourceless = (self._absent.copy() for _ in range(3))
-        for track, gives in Track.find(root, coupling, share):
+        for track, gives in tracks:
             order = track.index.argsort()
             place, found = locate(track.index[order], self._index)
             found &= gives[share.places.ravel()]

@@ -6,6 +6,7 @@
     INPUT/HASH.cells        the global indices of one rank's cells, and the grid's digest
     INPUT/HASH.frames       that rank's frames. Each further GiB is in HASH.frames.N
     INPUT/HASH.sourceless   a bit for each of those cells, set if no producer cell reached it
+    INPUT/HASH.SUM.owned    with a budget, those of the cells that the rank owned
     INPUT+counted/          with a budget of extremes, the shares of the cells that counted in it
     INPUT+coverage@T/       the coverage for the reads from T on
     INPUT/sent              with a budget, what the producer sent
@@ -38,7 +39,7 @@ from gridlink.grids.cells import Cells
 from gridlink.plan import codec
 from gridlink.plan.cell_query import BUDGET_RANK
 from gridlink.plan.field_groups import field_groups
-from gridlink.plan.registration import LocalCells
+from gridlink.plan.registration import LocalCells, owned_cells
 from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.exclusive import exclusively, unused
 from gridlink.util.fence import in_place
@@ -273,6 +274,10 @@ class Track(RecordingFile):
                 f'{os.path.normpath(root)} has "{coupling.name}" on another grid or mask, and no '
                 "replay could read both. Record into another folder."
             )
+        if coupling.input.budget:
+            owned = codec.encode(owned_cells([share]))
+            digest = xxhash.xxh3_128_hexdigest(owned)
+            write_whole(path.with_suffix(f".{digest}.owned"), owned, BY_UMASK)
         write_whole(path.with_suffix(".cells"), content, BY_UMASK)
         track = cls(path, coupling, index)
         for file, header in headers.items():
@@ -369,10 +374,16 @@ class CountedTrack(Track):
 
 
 def with_recorded_repeats(root: Path, coupling: Coupling, share: LocalCells) -> LocalCells | None:
-    """A rank that knows only its own cells learns from the others' which of them are copies.
+    """Of a cell's copies, the first that a recorded rank owned counts, or else the first of all.
 
     None if it would need corners that the recording lacks, as old ones do.
     """
+    if coupling.input.budget and (owned := _recorded_as_owned(root / coupling.name)):
+        around = Cells.merge([owned, share.cells])
+        order = np.argsort(~np.isin(around.index, owned.index), kind="stable")
+        counted = order[np.unique(around.originals[order], return_index=True)[1]]
+        repeats = ~np.isin(share.cells.index, around.index[counted])
+        return msgspec.structs.replace(share, repeats=repeats)
     if not (share.partial and coupling.input.budget):
         return share
     headers = [_read_cells(path) for path in sorted((root / coupling.name).glob("*.cells"))]
@@ -385,6 +396,18 @@ def with_recorded_repeats(root: Path, coupling: Coupling, share: LocalCells) -> 
     around = Cells.merge([*unmasked, share.cells])
     repeats = around.repeats()[np.searchsorted(around.index, share.cells.index)]
     return msgspec.structs.replace(share, repeats=repeats)
+
+
+def _recorded_as_owned(folder: Path) -> Cells | None:
+    """None if some track is too old to have noted them."""
+    notes, parts = sorted(folder.glob("*.owned")), []
+    if {file.stem for file in folder.glob("*.cells")} - {Path(file.stem).stem for file in notes}:
+        return None
+    for file in notes:
+        if not file.stem.endswith(xxhash.xxh3_128_hexdigest(content := file.read_bytes())):
+            raise damaged(file)
+        parts.append(codec.decode(content, Cells))
+    return Cells.merge(parts) if parts else None
 
 
 def _values(record: NDArray[np.void], places: Ints) -> list[bytes]:
