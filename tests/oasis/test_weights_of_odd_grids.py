@@ -130,3 +130,21 @@ def smooth(grid):
 def test_the_coasts_of_a_reduced_grid_are_as_accurate_as_under_oasis(regrid, method, of_oasis):
     got = regrid(f"{method} D SCALAR LATITUDE 1", reduced(), GLOBE, smooth(reduced()))
     assert abs(got - smooth(GLOBE))[abs(GLOBE.lat) < 70].mean() == pytest.approx(of_oasis, rel=1e-3)
+
+
+def test_bicubic_from_the_outer_rows_of_a_reduced_grid_is_as_in_oasis(regrid):
+    got = regrid("BICUBIC D SCALAR LATITUDE 1", reduced(), GLOBE, smooth(reduced()))
+    assert got[0] == pytest.approx(1.97822326818, abs=1e-9)
+
+
+@pytest.mark.parametrize("normalization", ["DESTARTR", "FRACARTR"])
+@pytest.mark.parametrize(
+    ("theirs", "ours", "by_oasis"),
+    [(1, 0.9, 1 / 0.9), (1, 0.2, 1), (1, 0.82, 1), (0.82, 1, 0.82), (1.5, 1.1, 1 / 1.1)],
+)
+def test_true_areas_correct_by_under_a_fifth(regrid, normalization, theirs, ours, by_oasis):
+    source, target = Boxes("from", (0, 40, 20), (20, 50, 15)), Boxes("to", (9, 19, 5), (31, 41, 5))
+    source.planes[11] *= theirs
+    target.planes[11] *= ours
+    got = regrid(f"CONSERV LR SCALAR LATLON 1 {normalization} FIRST", source, target, np.ones(300))
+    assert_allclose(got, by_oasis, rtol=1e-3)

@@ -77,31 +77,43 @@ def cubic_on_reduced(
     """Targets, their 16 sources, and Lagrange's weights: along four rows, then across them.
 
     Masked cells lower the order. A row needs two cells, and a target the rows on either side.
+    Beyond an outer row it extrapolates from two, as SCRIP does.
     """
-    targets, cells = from_rows(source, target, 4, 4)
+    places, exists = _rows_round(source, target, 4)
+    targets, cells = np.arange(len(places)), _cells_of(source, target[0], places, 4)
     used = np.ones(cells.shape, bool) if unmasked is None else unmasked[cells]
-    rows = used.sum(axis=2) > 1
+    rows = exists & (used.sum(axis=2) > 1)
     along = _lagrange(_turned(source[0][cells] - target[0][targets, None, None]), used)
     across = _lagrange(source[1][cells[..., 0]] - target[1][targets, None], rows)
     weights = (along * across[..., None]).reshape(-1, 16)
     sound = np.isfinite(weights).all(axis=1)  # A row may have fewer than four cells.
-    sound &= rows[:, 1] & rows[:, 2]
+    sound &= (rows | ~exists)[:, 1:3].all(axis=1)
     return targets[sound], cells.reshape(-1, 16)[sound], weights[sound]
 
 
 def from_rows(source: Centres, target: Centres, count: int, width: int) -> tuple[Ints, Ints]:
     """The targets that have `count` rows round them, and `width` cells of each row."""
-    latitudes, row_of = np.unique(source[1], return_inverse=True)
+    rows, exists = _rows_round(source, target, count)
+    targets = np.flatnonzero(exists.all(axis=1))
+    return targets, _cells_of(source, target[0][targets], rows[targets], width)
+
+
+def _rows_round(source: Centres, target: Centres, count: int) -> tuple[Ints, Bools]:
+    """From the south, with whether the grid has each. If not, it is given as the outer row."""
+    latitudes = np.unique(source[1])
+    below = np.searchsorted(latitudes[:-1], target[1], "right") + (target[1] > latitudes[-1])
+    rows = below[:, None] + np.arange(count) - count // 2
+    return rows.clip(0, len(latitudes) - 1), (rows >= 0) & (rows < len(latitudes))
+
+
+def _cells_of(source: Centres, lon: Floats, rows: Ints, width: int) -> Ints:
+    row_of = np.unique(source[1], return_inverse=True)[1]
     keys = row_of * 512.0 + source[0] % 360
     order, lengths = np.argsort(keys, kind="stable"), np.bincount(row_of)
     steps = np.arange(width) - width // 2
-    rows = np.searchsorted(latitudes[:-1], target[1], "right")[:, None]
-    rows = rows + np.arange(count) - count // 2
-    targets = np.flatnonzero((rows[:, 0] >= 0) & (rows[:, -1] < len(latitudes)))
-    rows = rows[targets]
-    east = np.searchsorted(keys[order], rows * 512.0 + target[0][targets, None] % 360, "right")
+    east = np.searchsorted(keys[order], rows * 512.0 + lon[:, None] % 360, "right")
     first = (np.cumsum(lengths) - lengths)[rows][..., None]
-    return targets, order[first + (east[..., None] + steps - first) % lengths[rows][..., None]]
+    return order[first + (east[..., None] + steps - first) % lengths[rows][..., None]]
 
 
 @np.errstate(all="ignore")

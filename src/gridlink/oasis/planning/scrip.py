@@ -5,6 +5,7 @@ import numpy as np
 from gridlink.errors import ConfigError
 from gridlink.grids import polygons
 from gridlink.grids.arrays import Floats, Ints, dot, sums
+from gridlink.grids.cells import Cells
 from gridlink.oasis.entries import Scrip
 from gridlink.oasis.planning import bins
 from gridlink.oasis.planning.grid_files import FileGrid
@@ -146,6 +147,16 @@ def _conservative(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
                 f"{scrip.normalization} needs areas.nc in square radians. With other units, OASIS "
                 "leaves out its correction: for those numbers, name a normalization without TR."
             )
-        scale *= (source.areas[theirs.index] / theirs.area())[place]
-        scale *= (ours.area() / target.areas[ours.index])[row]
+        scale *= _correction(theirs, source.areas[theirs.index], theirs.area())[place]
+        scale *= _correction(ours, ours.area(), target.areas[ours.index])[row]
     return Links(ours.index[row], rows.sources, weights * scale[:, None])
+
+
+@np.errstate(all="ignore")
+def _correction(cells: Cells, above: Floats, below: Floats) -> Floats:
+    """A ratio of areas. OASIS makes no correction of a fifth or more, nor any round a pole."""
+    lon, lat = cells.corner_degrees()
+    turn = ((np.roll(lon, 1, axis=1) - lon + 180) % 360 - 180).sum(axis=1)
+    is_polar = (abs(turn) > 180) & (abs(lat) < 90).all(axis=1) & (not cells.boxed)
+    ratio = above / below
+    return np.where((ratio > 0.8) & (ratio < 1.2) & ~is_polar, ratio, 1)
