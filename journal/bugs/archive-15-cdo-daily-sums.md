@@ -15,5 +15,6 @@ the gap. Without the second step, sums of records dated at noon would be accepte
 
 **Test.** tests/bindings/test_totals_and_means.py, `test_cdos_daily_sums_run_from_stamp_to_stamp`.
 
-**What is left.** A single such record has no gap to go by, and is still refused. That is open, and no fix was tried.
-tests/known_issues/test_replays_and_totals.py shows it.
+**A single record** has no gap to go by. Bounds of 00:00 to 18:00 are those of a whole day of 6-hourly values, and of 19
+hourly ones, whose sum is short. So it has two readings and stays refused, and the message now names `cdo settbounds`.
+Test: `test_a_lone_sum_by_cdo_may_be_of_a_part_of_its_day`.

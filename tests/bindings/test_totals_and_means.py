@@ -44,6 +44,10 @@ TOTALS = [
     monthly("time: point", history="Mon: cdo ymonmean -monsum a.nc b.nc"),
     monthly("time: mean", history="Mon: cdo ifthen mask.nc -monsum a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo muldpm -monmean a.nc b.nc"),
+    monthly("time: sum", history="Mon: cdo mulc,30 -monmean a.nc b.nc"),
+    monthly("time: sum", history="Mon: cdo ymonmean monthly.nc b.nc"),
+    monthly("time: sum", history="Mon: cdo merge a.nc -monmean y.nc b.nc"),
+    monthly("time: mean", history="Mon: cdo merge -monsum a.nc b.nc c.nc"),
     monthly("time: sum", BOUNDS + np.array([0.5, -0.5])),
 ]
 
@@ -66,9 +70,29 @@ def test_what_accumulates_in_grib_is_a_total(tmp_path):
         opened(files, tmp_path, rain("6h"), stamped="start")
 
 
-def test_a_sum_before_a_merge_may_be_of_another_variable(tmp_path):
-    files = monthly("time: mean", history="Mon: cdo merge -monsum a.nc b.nc c.nc")
-    assert put(opened(files, tmp_path, rain("1d")), [30.25]) == [1.5]
+def after_rain(units, command):
+    (data,) = monthly("time: mean", history=f"Mon: cdo {command} a.nc b.nc c.nc")
+    return [data.rename(x="rain").assign(x=data.x.assign_attrs(units=units))]
+
+
+@pytest.mark.parametrize("command", ["merge -monsum", "monsum"], ids=["by CDO", "by xarray"])
+@pytest.mark.parametrize("units", ["K", "degC", "%", "hPa", "psu"])
+def test_a_sum_before_a_merge_may_be_of_another_variable(command, units, tmp_path):
+    data = opened(after_rain(units, command), tmp_path, run_file(f'{{ x = "{units}" }}', "1d"))
+    assert put(data, [30.25]) == [1.5]
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        after_rain("mm", "merge -monsum"),
+        after_rain("mm", "merge -monmean t.nc -monsum"),
+        monthly("time: mean", history="Mon: cdo selname,x -merge -monsum a.nc b.nc c.nc"),
+    ],
+)
+def test_an_amount_that_may_have_been_summed_is_asked_about(files, tmp_path):
+    with pytest.raises(ConfigError, match="may be a total"):
+        opened(files, tmp_path, rain("1month"))
 
 
 @pytest.mark.parametrize("units", ["W m-2", "W m**-2", "kW/m2", "N m-2", "W m**-2 s", "Wh m-2"])
@@ -93,8 +117,22 @@ def test_snapshots_keep_their_dates_beside_other_means(command, reach, tmp_path)
     assert put(opened(files, tmp_path, rain("1d")), at) == NUMBERS
 
 
-def test_cdos_mean_of_totals_is_not_taken_for_their_sum(tmp_path):
-    files = monthly("time: sum", history="Mon: cdo monmean a.nc b.nc")
+@pytest.mark.parametrize(
+    "commands",
+    [
+        ["monmean a.nc"],
+        ["monmean -daysum a.nc", "setunit,mm -mulc,1000 m.nc"],
+        ["monmean -mulc,24 a.nc"],
+        ["mulc,1000 -monmean a.nc"],
+        ["mulc,25.4 -monmean a.nc"],
+        ["ymonmean -daysum a.nc"],
+        ["ymonmean daily.nc"],
+        ["merge a.nc y.nc", "monmean m.nc"],
+    ],
+)
+def test_cdos_mean_of_totals_is_not_taken_for_their_sum(commands, tmp_path):
+    history = "\n".join(f"Mon: cdo {each} b.nc" for each in commands)
+    files = monthly("time: sum", stamps=MONTHS[1:] - 0.5, history=history)
     with pytest.raises(ConfigError, match="mean of shorter sums"):
         opened(files, tmp_path, rain("1month"))
 
@@ -111,6 +149,42 @@ def test_a_mean_of_daily_totals_is_put_daily(tmp_path):
 def test_cdos_daily_sums_run_from_stamp_to_stamp(first, tmp_path):
     bounds = np.arange(4)[:, None] + np.array([first, first + 23]) / 24
     assert put(opened(monthly("time: sum", bounds), tmp_path, rain("1d")), range(4)) == NUMBERS[:4]
+
+
+def by_cdo(method, stamps, starts):
+    """A record for each period that has any of these stamps."""
+    period = np.searchsorted(starts, stamps, "right")
+    return monthly(method, np.array([stamps[period == n][[0, -1]] for n in np.unique(period)]))
+
+
+@pytest.mark.parametrize("method", ["time: mean", "time: point", ""])
+@pytest.mark.parametrize(
+    ("stamps", "starts"),
+    [
+        (np.arange(0.25, 4, 0.25), range(4)),
+        (np.arange(6.5, 80) / 24, range(4)),
+        (np.delete(np.arange(0, 96), 48) / 24, range(4)),
+        (np.arange(0.5, 91), MONTHS[:4]),
+        (np.add.outer(365 * np.arange(4), BOUNDS.mean(axis=1)).ravel()[:36], [0, 365, 730]),
+    ],
+    ids=["from 06:00", "from 06:30", "a stamp is missing", "to 1 April", "years of months"],
+)
+def test_a_part_of_a_period_shifts_no_other_held_mean(stamps, starts, method, tmp_path):
+    run = rain("6h", "2030-01-02")
+    data = opened(by_cdo(method, stamps, starts), tmp_path, run, between="hold")
+    later = np.array(starts[1:]) - 1
+    assert put(data, later) == NUMBERS[1 : len(starts)]
+    assert put(data, later[1:] - 0.25) == NUMBERS[1 : len(later)]
+
+
+@pytest.mark.parametrize(("first", "last"), [(23, 120), (23, 96), (6, 100)])
+def test_parts_of_totals_at_the_ends_are_refused_only_if_needed(first, last, tmp_path):
+    files = by_cdo("time: sum", np.arange(first, last + 1) / 24, range(9))
+    data = opened(files, tmp_path, rain("1d", "2030-01-02"), until=None)
+    assert put(data, range(3)) == [2, 3, 4] and data.last == (last // 24 - 1) * DAY - 1
+    (other := tmp_path / "other").mkdir()
+    with pytest.raises(ConfigError, match="but the run needs"):
+        opened(files, other, rain("1d"))
 
 
 @pytest.mark.parametrize("start", ["2030-10", "2031-01", "2024-02"])
@@ -203,3 +277,10 @@ def test_a_missing_value_that_would_mark_nothing_is_refused(mark, remedy, tmp_pa
         file["x"].setncatts({"missing_value": mark})
     with open_file(path) as file, pytest.raises(ConfigError, match=remedy):
         StoredField(file, "x", FieldSpec(), GridCheck(grid_of(4)))
+
+
+def test_a_lone_sum_by_cdo_may_be_of_a_part_of_its_day(tmp_path):
+    whole, part = (by_cdo("time: sum", np.arange(0, 19, n) / 24, [0]) for n in (6, 1))
+    assert whole[0].identical(part[0])
+    with pytest.raises(ConfigError, match="cdo settbounds"):
+        opened(part, tmp_path, rain("1d"), until=0)

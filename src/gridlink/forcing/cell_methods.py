@@ -1,9 +1,11 @@
 """What a variable's records are in time: snapshots, means, sums or the like."""
 
 import re
+from itertools import takewhile
 
 import numpy as np
 
+from gridlink.config.units import measures
 from gridlink.grids.arrays import Ints
 from gridlink.grids.files.netcdf import File
 
@@ -11,8 +13,14 @@ _BY_CDO = re.compile(
     r"(?<=[ -])(?:merge|(y|d)?(hour|day|mon|seas|year|yearmon|tim|timsel|run)"
     r"(sum|mean|avg|min|max))(?=[ ,])"
 )
+_OR_A_FACTOR = re.compile(
+    _BY_CDO.pattern + r"|(?<=[ -])mul(?:dp[my]|c,(\d+\.?\d*(?:e\+?\d+)?))(?= )"
+)
 _PATH = re.compile(r" (?!-)[^\s,]*(\.[A-Za-z]|/)|(?<=add|sub|mul|div) (?=\w)")
 """A word with an extension or a slash, or else the first operand of arithmetic."""
+_DROPS_VARIABLES = re.compile(r"\b((sel|del|split)(name|var|code|param)|select|delete|expr|ncks)")
+_STATES = ("K", "Pa", "1", "psu")
+_AMOUNTS = ("m", "m3", "kg", "kg m-2", "J m-2")
 _HOURS = {"hour": 1, "day": 24, "mon": 720, "seas": 2160, "year": 8760, "yearmon": 8760}
 
 
@@ -35,37 +43,100 @@ def over_its_bounds(methods: list[str]) -> str:
     return next((each for each in reversed(methods) if each != "point"), "point" * bool(methods))
 
 
-def after_cdo(file: File, method: str, stamps: Ints, bounds: Ints) -> str:
+def after_cdo(file: File, variable: str, method: str, stamps: Ints, bounds: Ints) -> str:
     """CDO leaves its sums and means the label of what went into them, but tells in the history.
 
     A mean that it dated amid its snapshots stays there: their own bounds may all lie to one side.
     """
-    last = last_by_cdo(file, bounds)
+    last, is_merged = _last_by_cdo(file, bounds)
+    if last == "sum":
+        return last if method == last or _was_summed(file, variable, is_merged) else method
+    is_beside = is_merged and re.search(r"merge .* -\w+sum[ ,]", file.text(None, "history"))
+    if is_beside and method != "sum" and not _has_the_history(file, variable, is_merged):
+        _refuse_amount(file, variable)
     is_amid = (4 * abs(stamps - bounds.mean(axis=1)) <= np.ptp(bounds, axis=1)).all()
-    return last if last == "sum" or (last and method == "point" and not is_amid) else method
+    return last if last and method == "point" and not (is_amid or is_merged) else method
 
 
-def last_by_cdo(file: File, bounds: Ints) -> str:
-    """The statistic that CDO took over these bounds, if the history shows one."""
-    lines = [line for line in file.text(None, "history").splitlines() if "cdo " in line]
+def _last_by_cdo(file: File, bounds: Ints) -> tuple[str, bool]:
+    """The statistic that the history shows over these bounds, and whether a merge followed it."""
     width = int(np.ptp(bounds, axis=1).max())
-    steps = [step for line in lines for step in _own_steps(line, width)]  # The newest comes first.
+    found = [step for line in _commands(file) for step in _own_steps(line, width)]
+    steps = [step.groups("") for step in found if step[0] != "merge"]
     if len(steps) > 1 and steps[0][:2] == ("y", steps[1][1]):
         del steps[0]  # A climatology of months is of whatever those are.
     is_climatology, _, last = steps[0] if steps else ("", "", "")
-    # A merge names none: what came before it may have been done to another variable.
-    return "" if is_climatology else last.replace("avg", "mean")
+    later = takewhile(lambda step: step[3] != last, found)
+    is_merged = any(step[0] == "merge" for step in later)
+    return "" if is_climatology else last.replace("avg", "mean"), is_merged
 
 
-def _own_steps(line: str, width: int) -> list[tuple[str, ...]]:
+def _was_summed(file: File, variable: str, is_merged: bool) -> bool:
+    """Whether the history's sum is this variable's. xarray merges without saying so."""
+    units = file.text(variable, "units")
+    if _has_the_history(file, variable, is_merged):
+        return True
+    if not is_merged:
+        return not measures(units, *_STATES)
+    _refuse_amount(file, variable)
+    return False
+
+
+def _refuse_amount(file: File, variable: str) -> None:
+    if measures(file.text(variable, "units"), *_AMOUNTS):
+        raise file.error(
+            f'its history has a sum by CDO before a merge, so "{variable}" may be a total. If so, '
+            'give it the cell_methods "time: sum". If not, remove that sum from the history.'
+        )
+
+
+def _has_the_history(file: File, variable: str, is_merged: bool) -> bool:
+    """A merge keeps that of its first file, whose variables come first unless some are dropped."""
+    first = next(name for name in file.names if file.dimensions(name) == file.dimensions(variable))
+    later = file.text(None, "history").partition("merge ")[0]
+    return variable == first and not (is_merged and _DROPS_VARIABLES.search(later))
+
+
+def is_mean_by_cdo(file: File, variable: str, bounds: Ints, may_be_of_days: bool) -> bool:
+    """Whether the history shows a mean over shorter records, which nothing has multiplied back."""
+    width, climatology = int(np.ptp(bounds, axis=1).max()), ""
+    for line in _commands(file):
+        for step in _own_steps(line, width, _OR_A_FACTOR):
+            cycle, period, statistic, factor = step.groups("")
+            if step[0] == "merge":
+                if not _has_the_history(file, variable, is_merged=True):
+                    return False
+            elif not statistic:
+                if not factor or _is_a_count(float(factor)):
+                    return False
+            elif cycle == "y" and not climatology and statistic in ("mean", "avg"):
+                climatology = period
+            else:
+                is_shorter = _HOURS.get(period, np.inf) < _HOURS.get(climatology, 0)
+                return not cycle and (statistic in ("mean", "avg") or is_shorter)
+    return climatology in ("mon", "seas") and may_be_of_days
+
+
+def _is_a_count(factor: float) -> bool:
+    """A power of ten only changes the units."""
+    return factor > 1 and factor.is_integer() and str(int(factor)).rstrip("0") != "1"
+
+
+def _commands(file: File) -> list[str]:
+    """The newest comes first."""
+    return [line for line in file.text(None, "history").splitlines() if "cdo " in line]
+
+
+def _own_steps(line: str, width: int, kind: re.Pattern[str] = _BY_CDO) -> list[re.Match[str]]:
     """Past the first file, as in `sub a.nc -timmean a.nc`, an operator makes another operand.
 
     The records are then its own only if they are about as long as its period.
     """
     path = _PATH.search(line, line.index("cdo "))
+    width *= "merge " not in line
     return [
-        step.groups("")
-        for step in _BY_CDO.finditer(line)
+        step
+        for step in kind.finditer(line)
         if not path or step.start() < path.start() or 0 < _HOURS.get(step[2], 0) * 3600 <= 2 * width
     ]
 

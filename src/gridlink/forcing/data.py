@@ -24,10 +24,10 @@ from gridlink.dates import time_label
 from gridlink.errors import ConfigError
 from gridlink.forcing.cycle import Years, refuse_drift, refuse_other_years
 from gridlink.forcing.grid import ADVICE, Masking, Variable, grid_for, turns
+from gridlink.forcing.intervals import adjoining
 from gridlink.forcing.records import (
     Record,
     Stamped,
-    adjoining,
     placed,
     refuse_mixed_calendars,
     refuse_unlabelled,
@@ -35,7 +35,7 @@ from gridlink.forcing.records import (
 from gridlink.forcing.region import cells_read
 from gridlink.forcing.series import Between, Series, files_with, find_records, is_held, record_units
 from gridlink.forcing.time_axis import seconds_at
-from gridlink.forcing.totals import refuse_other_periods
+from gridlink.forcing.totals import refuse_other_periods, without_part_totals
 from gridlink.forcing.zeros import ZeroCheck
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
@@ -299,7 +299,7 @@ def _as_put(
     if not is_held(records, between):
         refuse_unlabelled(records)
         return records
-    records = adjoining(records, units)
+    records = without_part_totals(adjoining(records, units), output.every, units)
     refuse_other_periods(records, output.every, units)
     return records
 

@@ -187,28 +187,15 @@ def refuse_unlabelled(records: Sequence[Record]) -> None:
             )
 
 
-def adjoining(records: list[Record], units: str) -> list[Record]:
-    """With whole intervals, where CDO's bounds run only from a first stamp to a last."""
-    step = min((other.begin - one.end for one, other in pairwise(records)), default=0)
-    shortest = min(record.end - record.begin for record in records)
-    if step <= 0 or _is_gap(step, shortest) or not all(r.fills_its_bounds for r in records):
-        return records
-    with any_year():
-        first = cftime.num2date(records[0].begin, units, records[0].calendar)
-    late = _clock(first) % min(shortest + step, _DAY)
-    late *= late <= step  # Or else its days do not begin at midnight.
-    return [replace(r, begin=r.begin - late, end=r.end - late + step) for r in records]
-
-
-def _clock(date: Any) -> int:
+def clock(date: Any) -> int:
     return int(3600 * date.hour + 60 * date.minute + date.second)
 
 
 def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) -> list[Record]:
     """Gives bounds to means that have none. Only a stamp in the middle shows where they lie."""
     bare = [r for r in records if r.begin == r.end and r.is_statistic]
-    if len(bare) < 2:
-        return records
+    if len(bare) < 2 or (len(records) > 2 and bare == [records[0], records[-1]]):
+        return records  # At a file's end, CDO may have had only one stamp for a period.
     times = np.array([record.time for record in bare])
     dates = cftime.num2date(times, units, bare[0].calendar)
     steps = np.diff(times)
@@ -245,7 +232,7 @@ def _is_in_the_middle(dates: Any, step: int) -> bool:
         return all((6, 29) <= (date.month, date.day) <= (7, 3) for date in dates)
     if months:
         return all(14 <= date.day <= 17 for date in dates)
-    return all(2 * (_clock(date) % min(step, _DAY)) == min(step, _DAY) for date in dates)
+    return all(2 * (clock(date) % min(step, _DAY)) == min(step, _DAY) for date in dates)
 
 
 def _follows_months(dates: Any, steps: Any, months: int, share: float) -> bool:

@@ -91,7 +91,7 @@ def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) 
     return TimeAxis(
         seconds[:, 0],
         seconds[:, 1:] if has_bounds else None,
-        after_cdo(file, method, seconds[:, 0], seconds[:, 1:]) if has_bounds else method,
+        after_cdo(file, variable, method, seconds[:, 0], seconds[:, 1:]) if has_bounds else method,
         calendar,
         is_climatology=seasons in file,
         within_days=methods[0] if methods and re.search("(within|over) days", labels) else "",

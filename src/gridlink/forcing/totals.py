@@ -1,9 +1,9 @@
 """Sums over time, such as rain in mm. Each put must be one whole total."""
 
-import re
 from collections.abc import Sequence
 
 import cftime
+import numpy as np
 
 from gridlink.client.offline.stored_field import StoredField
 from gridlink.config.quantities import duration_text
@@ -11,7 +11,7 @@ from gridlink.config.times.periods import Period
 from gridlink.config.units import is_rate
 from gridlink.dates import DAY
 from gridlink.errors import ConfigError
-from gridlink.forcing.cell_methods import last_by_cdo
+from gridlink.forcing.cell_methods import is_mean_by_cdo
 from gridlink.forcing.cycle import any_year
 from gridlink.forcing.records import Record
 from gridlink.forcing.time_axis import TimeAxis
@@ -27,13 +27,33 @@ def refuse_means_of_totals(file: File, field: StoredField, axis: TimeAxis) -> No
     """CDO leaves them the label of a sum, with the bounds of the mean."""
     if axis.method != "sum" or axis.bounds is None or is_rate(field.units):
         return
-    is_scaled = re.search(r"[ -]mul(c,|dp[my] )", file.text(None, "history"))
-    if last_by_cdo(file, axis.bounds) == "mean" and not is_scaled:
+    if is_mean_by_cdo(file, field.variable, axis.bounds, _spans_months_of_stamps(axis)):
         raise ConfigError(
             f"{field} is called a sum over its time bounds, but by the file's history it is CDO's "
             "mean of shorter sums. Take their sum instead, or divide it into a rate, with units "
             "that say so. If it is the whole sum, remove that mean from the history."
         )
+
+
+def _spans_months_of_stamps(axis: TimeAxis) -> bool:
+    """Whether a climatology of months may be of days. CDO dates it by its last record."""
+    assert axis.bounds is not None
+    year = {"360_day": 360, "noleap": 365, "all_leap": 366}.get(axis.calendar, 365.25)
+    days = np.ptp(axis.bounds, axis=1) / DAY % year
+    return bool(((axis.bounds[:, 1] - axis.stamps <= DAY) & (days > 20) & (days < 100)).all())
+
+
+def without_part_totals(records: list[Record], every: Period, units: str) -> list[Record]:
+    """Files may begin or end amid a period. Only a run that needs such a part is refused."""
+
+    def is_part(record: Record, whole: Record) -> bool:
+        is_shorter = 0 < record.end - record.begin < whole.end - whole.begin
+        is_odd = is_shorter and record.method == "sum" and is_total(record)
+        return is_odd and _lasts(whole, every, units) and not _lasts(record, every, units)
+
+    if len(records) < 2:
+        return records
+    return records[is_part(records[0], records[1]) : len(records) - is_part(*records[:-3:-1])]
 
 
 def refuse_other_periods(records: Sequence[Record], every: Period, units: str) -> None:
@@ -46,6 +66,8 @@ def refuse_other_periods(records: Sequence[Record], every: Period, units: str) -
                 f"{duration_text(every)}. Divide it into a rate, with units that say so. If it is "
                 'no sum, give it the cell_methods "time: mean", and remove any sum by CDO from '
                 "the file's history."
+                + " If it is a whole period's, say so with `cdo settbounds`."
+                * (len(records) == 1)
             )
 
 
