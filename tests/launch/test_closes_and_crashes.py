@@ -70,7 +70,7 @@ def test_a_close_in_finally_and_a_pipe_together_hide_no_crash(start_run, time, f
 def test_the_status_of_a_pipe_confirms_no_close_during_an_error(start_run):
     air = CLOSING_IN_FINALLY.format(180, "1 / 0") + "try: main()\nexcept Exception: sys.exit(1)"
     run = with_reader(start_run, air, command="python air.py | cat", detach_on_close=True)
-    job(run).wait(), job(run).result()
+    job(run).result()
     assert sorted(set(notes(run, "air"))) == EVERY_READ
 
 

@@ -62,9 +62,9 @@ gridlink.join("ocean", grid=gridlink.Grid.rectilinear([0, 180, 360], [-90, 0, 90
 
 def test_a_stop_while_an_exit_is_judged_lets_a_closed_rank_finish(start_run):
     class Overtaken(LocalLauncher):
-        def judge_exits(self, tasks, timeout):
+        def judge_exits(self, *arguments):
             local.down(self.folder)
-            return super().judge_exits(tasks, timeout)
+            return super().judge_exits(*arguments)
 
     text = '[components.ocean]\nranks = 1\ncommand = "python ocean.py"\n'
     run = start_run(text + 'outputs.out = { every = 1, fields = ["x"] }', up=False)

@@ -26,6 +26,10 @@ class Outcomes:
         self._view, self._registry, self._collector = view, registry, collector
 
     def judge(self, request: m.JudgeExits, send: Callable[[m.Reply], None]) -> None:
+        for component, lives in request.meant.items():
+            self._registry.note_meant_closes(component, lives)
+        if not request.ranks:
+            return send(m.ExitVerdict(request.ticket, {}))
         self._collector.inquire(lambda status: send(self._verdict(request, status)))
 
     def review(self) -> None:
@@ -63,14 +67,18 @@ class Outcomes:
             if rank.state == "absent" and not rank.pid and not self._is_lost(rank):
                 verdict.sure = False
                 return "cannot be shown to have finished, since its brokers do not answer"
-            if rank.state in ("closed", "absent") or rank.parting in _ENDINGS:
+            if rank.state == "absent" or rank.parting in _ENDINGS:
                 return ""
-            verdict.sure &= rank.state == "lost"  # Or its last words may be on their way.
             has_detached = rank.rank in record.detached_ranks or rank.rank in record.detaching
             reads = not (record.detached or has_detached)
             inputs = [c for c in wired if reads and c.consumer == rank.component]
             unread = [rank.inputs.get(c.name, 0) for c in inputs if can_read(rank, c)]
             unput = [t for name in outputs if (t := rank.outputs.get(name, 0)) < run.end]
+            has_steps_left = unread or unput or (outputs and not run.end)
+            suspicion = request.suspects.get(rank.component, {}).get(rank.rank, "")
+            if rank.state == "closed":
+                return suspicion if has_steps_left else ""
+            verdict.sure &= rank.state == "lost"  # Or its last words may be on their way.
             harmless = ["", "GeneratorExit", *["StepReleased"] * (not reads)]
             has_read_all = inputs and not (unread or outputs) and rank.parting != "SystemExit"
             if not (rank.parting in harmless or has_read_all):
@@ -81,7 +89,9 @@ class Outcomes:
             left, now = unread + unput, (rank.time or 0) + bool(outputs)
             has_ended_none = len(left) == len(inputs) + len(outputs)
             is_short = run.end and left and (has_ended_none or max(left) >= now)
-            return f"had neither closed its link nor reached t={run.end}" if is_short else ""
+            if is_short:
+                return f"had neither closed its link nor reached t={run.end}"
+            return suspicion if has_steps_left else ""
 
         for rank in () if view.run.stopping else status.ranks:
             is_asked = rank.rank in named.get(rank.component, ()) and self._is_present(rank)

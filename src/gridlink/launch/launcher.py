@@ -108,9 +108,16 @@ class Launcher(ABC):
         word = m.Exited(1, self.ranks(tasks), self._id, next(self._numbers))
         admin.tell(self.folder, word, timeout, self._via)
 
-    def judge_exits(self, tasks: Iterable[Task], timeout: float) -> m.ExitVerdict:
-        request = m.JudgeExits(1, self.ranks(tasks), self.must_close)
+    def judge_exits(
+        self, tasks: Iterable[Task], suspects: dict[str, dict[int, str]], timeout: float
+    ) -> m.ExitVerdict:
+        request = m.JudgeExits(1, self.ranks(tasks), self.must_close, suspects)
         return admin.judge_exits(self.folder, request, timeout, self._via)
+
+    def announce_closes(self, component: str, lives: dict[int, int], timeout: float) -> None:
+        """By rank, these lives have exited with 0, though their task runs on."""
+        request = m.JudgeExits(1, {}, meant={component: lives})
+        admin.judge_exits(self.folder, request, timeout, self._via)
 
     def losses(self, timeout: float) -> m.Losses:
         losses = admin.losses(self.folder, timeout, self._via)

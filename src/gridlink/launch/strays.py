@@ -10,9 +10,9 @@ from dataclasses import dataclass
 
 import psutil
 
-from gridlink.client.calls import uncaught
+from gridlink.client.calls import exit_note
 
-START = uncaught.START
+START = exit_note.START
 """A variable that is drawn anew for each start of a task, and that its descendants inherit."""
 
 

@@ -151,6 +151,10 @@ class JudgeExits(Request):
     ranks: dict[str, list[int]]
     must_close: list[str] = []
     """The components whose programs cannot end well without a close."""
+    suspects: dict[str, dict[int, str]] = {}
+    """By component and rank, how its own process ended, if that was not with 0."""
+    meant: dict[str, dict[int, int]] = {}
+    """Likewise, the lives that have closed and exited with 0, under a launcher that runs on."""
 
 
 class ExitVerdict(Reply):

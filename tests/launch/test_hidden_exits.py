@@ -1,0 +1,94 @@
+"""A pipe, a script or a launcher keeps a rank's own status from its supervisor."""
+
+import pytest
+
+from gridlink.client.calls.exit_note import DETACHING, RAISED, UNWINDING, Ending
+from gridlink.launch.supervision.hidden_exits import meant_closes
+from tests.launch.test_closes_and_crashes import CLOSING_IN_FINALLY
+from tests.launch.test_what_counts_as_finished import EVERY_READ, job, notes, with_reader, write
+from tests.runs.stories import model
+
+PIPED, SCRIPT = "python air.py | cat", "sh air.sh"
+KILL = "os.kill(os.getpid(), signal.SIGKILL)"
+READER = """
+link = join()
+for t in range(link.next_time("ocean"), 200, 10):
+    if t == 180 and once("failed"):
+        {}
+    note(link.get("ocean", t).time)
+link.close()
+"""
+
+
+def output_of(start_run, air, command, settings="run.end = 200", script=PIPED, **keys):
+    run = with_reader(start_run, air, settings, command=command, **keys)
+    (run.path / "air.sh").write_text(script)
+    return job(run).result(), sorted(set(notes(run, "air")))
+
+
+@pytest.mark.parametrize("command", [PIPED, SCRIPT, "python air.py; echo done"])
+@pytest.mark.parametrize("failure", [KILL, "sys.exit(3)", "link.close(), sys.exit(3)"])
+def test_a_hidden_crash_is_restarted_in_a_run_without_an_end(start_run, command, failure):
+    output, reads = output_of(start_run, READER.format(failure), command, "")
+    assert "air rank 0 gave the status 0, but had" in output and reads == EVERY_READ
+
+
+@pytest.mark.parametrize("command", [PIPED, SCRIPT, "python air.py || true"])
+@pytest.mark.parametrize("handler", ["sys.exit(1)", "os._exit(1)"])
+def test_a_caught_error_and_a_hidden_failure_detach_nothing(start_run, command, handler):
+    air = CLOSING_IN_FINALLY.format(50, "1 / 0") + f"try: main()\nexcept Exception: {handler}"
+    assert output_of(start_run, air, command, detach_on_close=True)[1] == EVERY_READ
+
+
+@pytest.mark.parametrize("failure", [KILL, "link.close(), sys.exit(1)"])
+def test_a_producers_hidden_crash_fails_a_run_without_an_end(start_run, failure):
+    run = start_run(model("ocean", puts=True, command="python ocean.py | cat"), up=False)
+    write(run, ocean=f'link = join()\nlink.put("out", 0, {{"x": [0.0]}})\n{failure}')
+    assert (command := job(run)).wait() == 1 and "gave the status 0, but" in command.output
+
+
+@pytest.mark.parametrize(
+    ("air", "command", "script"),
+    [
+        (READER.format("sys.exit()"), PIPED, ""),
+        (READER.format("link.close(), os._exit(0)"), PIPED, ""),
+        (READER.format("os._exit(0)"), "python air.py 2>&1", ""),
+        (READER.format("link.close(), sys.exit(3)"), "python air.py || true", ""),
+        (READER.format("pass") + "sys.exit(99)", SCRIPT, "python air.py; test $? = 99"),
+        (READER.format("1 / 0"), SCRIPT, "python air.py || python air.py"),
+        (READER.format("os.wait() if os.fork() else sys.exit(1)"), PIPED, ""),
+        (READER.format("pass").replace("link.close()", "link.get('ocean', 200)"), PIPED, ""),
+    ],
+    ids=["unclosed", "_exit", "plain", "forgiven", "known status", "retry", "child", "EndOfStream"],
+)
+def test_a_rank_that_chose_to_stop_is_not_restarted(start_run, air, command, script):
+    output, reads = output_of(start_run, air, command, "", script)
+    assert "Restarting" not in output and reads[:18] == EVERY_READ[:18]
+
+
+def test_a_close_during_a_harmless_error_detaches_behind_a_pipe_too(start_run):
+    air = "link = join()\ntry: 1 / 0\nexcept ZeroDivisionError: link.close()"
+    run = with_reader(start_run, air, command=PIPED, detach_on_close=True)
+    assert "Restarting" not in job(run).result()
+
+
+def test_a_rank_that_has_exited_with_0_under_a_launcher_holds_no_producer(start_run):
+    """Half of `lost` is longer than the test may take."""
+    air = """
+        with join(2) as link:
+            for t in range(0, 200 if rank else 10, 10): link.get("ocean", t)
+            if rank: until("all-put")
+    """
+    command = "GRIDLINK_RANK=1 python air.py & GRIDLINK_RANK=0 python air.py && wait"
+    keys = {"ranks": 2, "starts_ranks": True, "command": command, "detach_on_close": True}
+    settings = 'timeouts = { lost = "1h", stalled = "2h" }'
+    assert "Restarting" not in job(with_reader(start_run, air, settings, **keys)).result()
+
+
+@pytest.mark.parametrize(
+    "sibling", [Ending("", 1), Ending(UNWINDING, None), Ending(f"{RAISED}OSError", None)]
+)
+def test_no_exit_hastens_a_detach_while_a_sibling_is_failing(sibling):
+    endings = {0: Ending(f"{DETACHING}4", 0), 1: Ending(f"{DETACHING}4", None)}
+    assert meant_closes(endings) == {0: 4}
+    assert not meant_closes(endings | {1: sibling})
