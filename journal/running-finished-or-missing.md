@@ -17,14 +17,28 @@ by a close that was part of a crash (`jobs/13`, `psmile/20`), and jobs that neve
 A missing rank goes through the restart policy as any crash does. Lost brokers and old locks give 75, and three jobs
 without progress give 1.
 
+## A rank's own status
+
+A rank appends its exit status to a note in `DIR/logs`. If its command gives 0, these are crashes:
+
+| The note says | A crash if |
+| --- | --- |
+| It died of an exception before an orderly close, or closed during one and then failed | Always |
+| It exited with another status than 0 | The command has a pipe, or the rank had steps left. Not with `\|\| true` |
+| No status, though it closed during an exception, or never closed in a run with no end | It had steps left |
+
+"Every failing status is a crash" would be simpler, but scripts turn statuses that mean success into 0. A missing note
+says nothing, so a rank that cannot write there is judged by its brokers alone. A kill after an orderly close is not
+noticed: `close()` and then `_exit(0)` leaves the same trace, and is common.
+
 ## Options
 
 None of the rejected ones was built, so they have reasons and no numbers.
 
 **How to know of a hidden crash.** `pipefail` is not in every `/bin/sh`, and misses `model; echo done`. Requiring a close
 of every rank would break programs that simply end. Going by aborts alone misses SIGKILL. So an unclosed rank has crashed
-if it aborted, or if every one of its streams has steps left before the job's end. A run with no end cannot tell a
-killed rank from one that chose to stop, if its command hides the status.
+if it aborted, or if every one of its streams has steps left before the job's end. The rest takes
+[the rank's own word](#a-ranks-own-status).
 
 **Who asks.** A status for each supervisor would send 10,000 ranks to each of 1,000 machines. `JudgeExits` shares one
 survey among all who ask, and answers with the missing ranks alone.

@@ -16,5 +16,6 @@ its detach too, which a supervisor's word then confirms or drops.
 
 **Test.** `test_a_close_that_was_meant_detaches`, in `tests/launch/test_what_counts_as_finished.py`.
 
-**Still open.** If the command has `|` or `;`, a close during another harmless exception does not detach, since
-[its status proves nothing](jobs21-03-finally-behind-a-pipe.md). See `tests/known_issues/test_hidden_statuses.py`.
+**A second fix.** With `|` or `;` in the command, a close during another harmless exception did not detach, since the
+command's status proved nothing. The rank now [records its own](jobs21-03-finally-behind-a-pipe.md), and asks for no detach
+if it cannot. See `test_a_close_during_a_harmless_error_detaches_behind_a_pipe_too`, in `tests/launch/test_hidden_exits.py`.

@@ -16,5 +16,8 @@ reads.
 
 **Test.** `test_a_crash_that_a_pipe_hides_is_restarted`, in `tests/launch/test_what_counts_as_finished.py`.
 
-**Still open** in a run with no end: a rank that is killed behind a pipe looks like one that chose to stop, and the job
-gives 0. No fix was tried. tests/known_issues/test_kills_behind_a_pipe.py shows it.
+**A second fix,** for a run with no end, where the brokers cannot tell a killed rank from one that chose to stop. There a rank
+writes a note as it joins. Its close removes the note, and its exit adds its status. A note with no status is a crash if
+the rank had steps left. It costs a file for each such rank, and an unclosed `_exit(0)` passes for a kill unless the
+command is only a Python program. See `test_a_hidden_crash_is_restarted_in_a_run_without_an_end`, in
+`tests/launch/test_hidden_exits.py`.

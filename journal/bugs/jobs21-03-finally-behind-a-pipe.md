@@ -9,15 +9,17 @@
 
 **Cause.** Any close counted as a finish, and the pipe's status confirmed the detach.
 
-**Fix.** A Python rank that dies of an exception, or closes during a failing `sys.exit`, leaves a note for its
-supervisor (`client/calls/uncaught.py`). And if a command has `|` or `;`, no close during an exception detaches.
+**Fix.** A rank leaves its supervisor a note of the exception that it died of, of a close during an exception, and of
+its own exit status (`client/calls/exit_note.py`). The first fix lacked the status, which Python's `atexit` does not
+reveal, so a program that caught the error and then exited with 1 still passed. glibc's `on_exit` gives it, for C and
+Fortran too. `launch/supervision/hidden_exits.py` has [the rule](../running-finished-or-missing.md#a-ranks-own-status).
 
-**Cost.** With such a command, a close during a harmless exception does not detach either, as in 0.6.0.
+**Cost.** A model that gives another status than 0 for success, behind a pipe, needs `|| true`.
 
 **Test.** `test_a_close_in_finally_and_a_pipe_together_hide_no_crash` and
 `test_the_status_of_a_pipe_confirms_no_close_during_an_error`, in `tests/launch/test_closes_and_crashes.py`.
 
-**Still open.** If the program catches the error and only then exits with 1, the job may give 0 with reads missing
-(`tests/known_issues/test_hidden_statuses.py`). The steps are kept, unless the rank has `detach_on_close` and the pipe
-is inside a script. Two fixes were rejected unbuilt. Taking every close during an exception for a crash fails programs
-that stop by one. `pipefail` is not in every shell, and fails `| grep` and `| head`.
+`tests/launch/test_hidden_exits.py` and `tests/bindings/test_hidden_status.py` have the statuses.
+
+**Rejected unbuilt.** Taking every close during an exception for a crash fails programs that stop by one. `pipefail` is
+not in Debian 12's `/bin/sh`, misses scripts, and fails `| grep` and `| head`.

@@ -1,17 +1,19 @@
-# Each early close under a launcher stalls the producer
+# Each early close under a launcher stalled the producer
 
 `jobs21/06`
 
-**Found by** an independent tester (a model) of supervised jobs and Slurm. It came from the fix of `jobs/13`, and is
-**open**.
+**Found by** an independent tester (a model) of supervised jobs and Slurm. It came from the fix of `jobs/13`.
 
-**How it shows.** With `detach_on_close` under `mpirun`, three ranks that close at different steps hold their producer
-for half of `lost` each. Nothing is lost.
+**How it showed.** With `detach_on_close` under `mpirun`, three ranks that closed at different steps held their producer
+for half of `lost` each. Nothing was lost.
 
-**Cause.** A supervisor knows only the whole task's status, so each close waits for the clock.
+**Cause.** A supervisor knew only the whole task's status, so each close waited for the clock.
 
-**No fix was built.** A shorter wait would again drop the steps of a rank that closes and then fails, which is worse. A
-sound fix lets producers run ahead of such a rank while its steps are kept. `link.detach()` has no wait.
+**Fix.** A rank [records its own status](../running-finished-or-missing.md#a-ranks-own-status). The supervisor passes on
+an exit with 0 unless a sibling is failing, and the close then counts after 2 s. That leaves the rank's broker time to say that
+its machine is going down. A shorter wait for every close would again drop the steps of a rank that closes and then fails.
 
-**Test.** `test_a_rank_that_has_exited_with_0_under_a_launcher_holds_no_producer`, in
-`tests/known_issues/test_hidden_statuses.py`.
+**Cost.** A file for each rank with `detach_on_close`, which the supervisor reads once a second. A rank that lives on
+after its close, as in `MPI_Finalize`, has not shown that it meant it, and still takes half of `lost`.
+
+**Test.** `test_a_rank_that_has_exited_with_0_under_a_launcher_holds_no_producer`, in `tests/launch/test_hidden_exits.py`.
