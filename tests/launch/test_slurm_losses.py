@@ -1,12 +1,14 @@
 """Losses that one spare does not cover. Slurm notices none of them while the test lasts."""
 
 import re
+from itertools import cycle
 from unittest.mock import Mock
 
 import pytest
 
 from gridlink.client import admin
 from gridlink.errors import ConfigError
+from gridlink.launch.slurm.allocation import Allocation
 from gridlink.launch.slurm.domains import domains_of
 from gridlink.launch.slurm.losses import Losses
 from gridlink.wire import messages as m
@@ -87,6 +89,23 @@ def test_a_node_with_ranks_of_every_component_leaves_the_run_to_the_next_job(sta
     assert {*re.findall(r"(\w+) \d begins at 0 on node2", output(run))} == {"ocean", "viewer"}
     assert "node2, that no spare can replace: ocean has no checkpoint_every" in output(run)
     assert "Submitted batch job 2" in output(run)
+
+
+@RECOVERIES
+def test_a_node_that_reboots_ends_no_other_node_s_broker(at_step_6, submit, monkeypatch, recover):  # noqa: F811
+    """Slurm keeps such a node in the job, and srun aborts each step that it finds missing there."""
+    monkeypatch.setenv("RETURN_TO_SERVICE", "2")
+    run = at_step_6(recover)
+    reboot = """
+        while ip netns pids node6 | grep -q .; do sleep 0.1; done
+        ip link set port6 master switch
+        nsenter --net=/run/netns/node6 unshare --uts --pid --fork --mount-proc \
+            bash -c 'hostname node6; slurmd -b -D & wait' >node6.log 2>&1 &
+        until grep -qi aborting run/logs/srun.brokers.log; do sleep 0.1; done
+    """
+    submit(run, nodes=6, spares=3, steer=SETTLED + lose("node6") + reboot + FINISH).result()
+    require_finished_in_one_job(run)
+    assert all(reads(run, name) == EVERY_STEP for name in ("ocean", "atmosphere"))
 
 
 def test_spares_replace_both_holders_of_a_synced_shard(at_step_6, submit):  # noqa: F811
@@ -277,3 +296,13 @@ def test_a_spare_replaces_a_node_that_is_dead_from_the_start(at_step_6, submit):
     submit(run, nodes=4, spares=1, within=within, steer=steer).result()
     require_finished_in_one_job(run)
     assert "has lost node2 before its start" in output(run)
+
+
+@pytest.mark.parametrize(("count", "brokers"), [(1, 3), (2, 3), (129, 129), (1000, 1200)])
+def test_brokers_keep_their_nodes_however_many_share_a_step(count, brokers):
+    launcher = Mock(_job=Mock(nodes=[f"node{n}" for n in range(count)]))
+    Allocation._start_all(launcher, [f"b{n}" for n in range(brokers)])
+    steps = [call.args for call in launcher._start_brokers.call_args_list]
+    assert steps[0][0] == ["node0"] and min(count, 126) <= len(steps) <= 129
+    placed = [pair for nodes, names in steps for pair in zip(names, cycle(nodes))]
+    assert sorted(placed) == sorted((f"b{n}", f"node{n % count}") for n in range(brokers))

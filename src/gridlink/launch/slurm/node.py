@@ -1,4 +1,4 @@
-"""A task of the brokers' job step. It keeps one broker running on its node."""
+"""A task of one of the brokers' job steps. It keeps one broker running on its node."""
 
 import os
 import random
@@ -41,20 +41,23 @@ class Orders(Struct, kw_only=True):
     nodes: int
     domains: list[str] = []
     """Of each node."""
-    heir_to: list[str] = []
-    """A spare's step takes these brokers over, one for each task."""
+    brokers: list[str] = []
+    """One for each task of the step."""
     node: int = 0
-    """The spare's place among the job's nodes."""
+    """The place of the step's first node among the job's."""
+    is_heir: bool = False
+    """Whether it takes them over from a lost node."""
 
 
 def keep_broker(folder: RunFolder, orders: Orders) -> None:
     folder.outwait_outages()
     task = int(os.environ["SLURM_PROCID"])
-    node = orders.node if orders.heir_to else int(os.environ["SLURM_NODEID"])
-    is_seed, seed = not (task or orders.heir_to), folder.manifest().seeds[0]
+    place = int(os.environ["SLURM_NODEID"])
+    node, is_first_here = orders.node + place, task == place and not orders.is_heir
+    is_seed, seed = is_first_here and not node, folder.manifest().seeds[0]
     first_node, port = split_address(seed)
     config = BrokerConfig(
-        name=orders.heir_to[task] if orders.heir_to else f"b{task}",
+        name=orders.brokers[task],
         machine=socket.gethostname(),
         listen=LOOPBACK if first_node == LOOPBACK else EVERYWHERE,
         port=port if is_seed else 0,
@@ -65,7 +68,7 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
         domain=orders.domains[node] if orders.domains else "",
         grace=_GRACE,
     )
-    if task < orders.nodes and not orders.heir_to:
+    if is_first_here:
         for job in (_note_memory, _mind_first_node) if node else (_note_memory,):
             threading.Thread(target=job, args=(folder, node), daemon=True).start()
     signals: list[int] = []
@@ -75,7 +78,7 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
 
     with on_stop_signals(signals.append):
         # The file server frees a dead node's locks in its own time. No rank waits for that.
-        while orders.heir_to and locks.holder(folder, config.name) is not None and wanted():
+        while orders.is_heir and locks.holder(folder, config.name) is not None and wanted():
             time.sleep(TICK)
         if not _keep(folder, config, wanted, dispensable=is_seed) and wanted():
             renamed = msgspec.structs.replace(config, name=_unused_name(folder))
