@@ -14,14 +14,16 @@ reached the checkpoint on record, and `rewind` chose that very cut.
 reached. In the run's own folder old records are still refused, and old steps take a `rewind`, since what is missing might
 yet be put back.
 
-**Cost.** A copy is known by its folder's inode, or by files that all have older dates than their last change. One that is
-put into the very same folder without its dates counts as the run itself. A copy during which a shard moved, or the job
-stopped, is still refused.
+A stop or a shard's move during the copy is treated alike. Records that lack it are mended from the disks of the same
+job. Steps that lack it take a `rewind --to`, since a whole copy without its newest disks looks the same.
 
-**Test.** The last two of tests/runs/test_backups_of_many_moments.py.
+**Cost.** A copy is known by its folder's inode, or by files that all have older dates than their last change. One that is
+put into the very same folder without its dates counts as the run itself.
+
+**Test.** The last two of tests/runs/test_backups_of_many_moments.py, and
+tests/runs/test_copies_across_a_stop_or_a_move.py.
 
 **What failed.** Mending in the coordinator, for any folder, let in a backup that was put over later steps, as
 test_old_records.py showed. The placement's `floor` was the first suspect for the second order. It was `Placer._usable`.
 
-**Open.** A copy during which the job stopped, or a shard moved. No fix was tried.
-tests/known_issues/test_what_a_start_refuses.py has the expected failure.
+**Open.** What is left is under `edits21/04`.

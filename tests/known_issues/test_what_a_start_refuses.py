@@ -4,20 +4,7 @@ from tests.harness import cli
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import test_backups_of_many_moments as backups
 from tests.runs import test_slow_copies_of_a_live_run as slow
-from tests.runs.stories import exchange, model, pair
-
-
-@open_bug("operator/02")
-def test_a_copy_goes_on_though_the_job_stopped_while_it_was_made(story):
-    run = story(pair(), **backups.ON_ONE_MACHINE)
-    with run.link("ocean") as ocean, run.link("air") as air:
-        exchange(ocean, air, 0, 10)
-        backups.copy_live(run, backups.RECORDS)
-    run.down()
-    backups.copy(run, *backups.STEPS)
-    found = outcome(backups.restore(run).up)
-    assert not isinstance(found, GridlinkError) or "records are older" in str(found)
-    promised(not isinstance(found, GridlinkError), found)
+from tests.runs.stories import model, pair
 
 
 @open_bug("operator/02")

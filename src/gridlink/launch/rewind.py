@@ -11,6 +11,7 @@ from gridlink.launch import local, locks, map_digests
 from gridlink.launch.edits.draft import Edit, Joins
 from gridlink.launch.edits.earlier_states import holder_of, require_room
 from gridlink.launch.edits.handover import complete, edit_of, hand_over
+from gridlink.launch.edits.live_copy import give_up_later_steps
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
 from gridlink.launch.ownership import require_own
@@ -34,8 +35,13 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
             _require_store(folder)
         require_own(folder)
         complete(folder)
-        stored_run = StoredRun(folder)
+        old = give_up_later_steps(stored_run := StoredRun(folder))
         cut = _choose(stored_run, wanted)
+        if old and wanted is None:
+            raise ConfigError(
+                f"The last steps of the ranks on {min(old)} are on no disk here, as in a copy of a "
+                f"live run. If they cannot be put back, give them up with --to {cut}."
+            )
         lines = account(stored_run.view, cut)
         if earlier := holder_of(stored_run, cut):
             return cut, lines + _edit_again(folder, earlier)

@@ -1,16 +1,18 @@
-"""A copy of a live run may have its records and its steps from either side of a checkpoint."""
+"""A copy of a live run may have its records and its steps from different moments."""
 
 import logging
 from contextlib import suppress
 
 from msgspec.structs import replace
 
+from gridlink.cluster.admission import caught_up, lacks_stop, why_undone
 from gridlink.cluster.rewinding import choose_cut, refuse_lost, time_text
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
 from gridlink.launch.edits.stored_run import StoredRun, was_copied
 from gridlink.launch.ownership import require_own
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.records import NEVER
 
 log = logging.getLogger(__name__)
 
@@ -27,11 +29,43 @@ def reconcile(folder: RunFolder) -> None:
         # The file alone may be left from an earlier backup, or from a `down` given to the copy.
         if folder.stopped_file.exists() and view.run.stopping:
             return
+        _catch_up(stored_run)
         cut = None
         if behind := _recall_cuts(stored_run):
             refuse_lost(view, stored_run.lost_shards())
             cut = _go_back(stored_run, behind)
         stored_run.store(cut)
+
+
+def give_up_later_steps(stored_run: StoredRun) -> list[str]:
+    """For a rewind: gives the shards whose disks are from before a move or a stop in the records.
+
+    No start does this by itself, since a whole run that lacks its newest disks looks the same.
+    """
+    lost, old = stored_run.lost_shards(), []
+    for shard, disks in stored_run.disk_states().items() if lost else ():
+        placement, newest = stored_run.view.placements[shard], disks[-1]
+        if shard in lost and newest.generation == placement.complete_in:
+            floor = newest.log_index[0], 0
+            earlier = replace(placement, floor=floor, acked=(0, 0), closed_at=NEVER)
+            stored_run.mend(f"placement/{shard}", earlier)
+            old.append(shard)
+    if old:
+        _recall_cuts(stored_run)
+    return old
+
+
+def _catch_up(stored_run: StoredRun) -> None:
+    """Put on record the moves and the stop that only the disks of the same job know of."""
+    view = stored_run.view
+    for shard, disks in stored_run.disk_states().items():
+        for disk in disks:
+            if why_undone(view, {shard: disk}, ""):
+                continue
+            if placement := caught_up(view.placements[shard], disk):
+                stored_run.mend(f"placement/{shard}", placement)
+            if lacks_stop(view, {shard: disk}):
+                stored_run.mend("run", replace(view.run, stopping=True, job=None))
 
 
 def _recall_cuts(stored_run: StoredRun) -> dict[str, int]:
@@ -46,7 +80,7 @@ def _recall_cuts(stored_run: StoredRun) -> dict[str, int]:
             record = view.components[name]
             known = sorted({*recorded[name], *record.cuts, *heard})
             cuts = tuple(time for time in known if time <= behind.get(name, time))
-            stored_run.mend(name, replace(record, checkpoints=cuts))
+            stored_run.mend(f"component/{name}", replace(record, checkpoints=cuts))
     return behind
 
 
@@ -64,7 +98,7 @@ def _go_back(stored_run: StoredRun, behind: dict[str, int]) -> int | None:
         record = view.components[name]
         time = max(view.spec.begin, record.inherited, *record.cuts)
         through = record.put_through and min(record.put_through, time)
-        stored_run.mend(name, replace(record, checkpoint=time, put_through=through))
+        stored_run.mend(f"component/{name}", replace(record, checkpoint=time, put_through=through))
         log.warning(
             "This copy lacks its last steps, and %s goes on from %s.", name, time_text(time)
         )

@@ -44,7 +44,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.carryover import ComponentCarryover, RankCarryover, load, load_component
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.records import NEVER, ComponentRecord, Placement
+from gridlink.wire.records import NEVER, DiskState, Placement
 
 
 def was_copied(folder: RunFolder, *others: Path) -> bool:
@@ -183,10 +183,20 @@ class StoredRun:
                         found[name] |= {time for time in (last, *cuts) if time >= since}
         return found
 
-    def mend(self, component: str, record: ComponentRecord) -> None:
+    def disk_states(self) -> dict[str, list[DiskState]]:
+        """By shard, what its readable copies say, with the newest last. None is refused."""
+        found = dict[str, list[DiskState]]()
+        for disk, files in self._listed():
+            for shard in files.keys() & self.view.placements.keys():
+                with suppress(OSError):
+                    if log := read_log(disk, shard, files[shard]):
+                        found.setdefault(shard, []).append(log[-1].state)
+        return {shard: sorted(each, key=lambda s: s.log_index) for shard, each in found.items()}
+
+    def mend(self, key: str, record: object) -> None:
         """In memory, until `store`."""
-        self._mended[f"component/{component}"] = record
-        self.view.set(f"component/{component}", record)
+        self._mended[key] = record
+        self.view.set(key, record)
 
     def gaps(self) -> set[Gap]:
         """Of the newest copy of each shard. It reads no steps."""
@@ -478,7 +488,7 @@ class StoredRun:
         if lacked and not was_copied(self.folder):
             raise ConfigError(records_older_than(self.folder.data_dir("")))
         for name, record in lacked.items():
-            self.mend(name, record)
+            self.mend(f"component/{name}", record)
         return log
 
     def _replayed(self, log: list[Record]) -> ShardState:
