@@ -1,4 +1,4 @@
-# A run whose closing put was a guess may keep no cut to go on from (open)
+# A run whose closing put was a guess may keep no cut to go on from
 
 `cuts21/03`
 
@@ -9,9 +9,11 @@ that the error advises was no longer kept.
 
 **Cause.** `keep_checkpoints` knows nothing of guesses.
 
-**Fix.** None was tried. The run could keep the last cut before each put ahead. Today the output has to be renamed.
+**Fix.** Where an output is put ahead of several cuts at once, the run also keeps the last cut that forgets the latest
+such put.
 
-**Cost.** None yet.
+**Cost.** One more cut for each such period, which `plan` counts. The model needs its own restart files of that time.
 
-**Test.** `test_a_run_whose_closing_put_was_a_guess_can_go_back_to_before_it`, in
-`tests/known_issues/test_after_the_last_cut.py`.
+**Test.** `test_a_run_keeps_a_cut_from_before_a_guess_however_frequent_its_cuts_are`, in `tests/runs/test_closing_puts.py`.
+
+**What failed.** Choosing that cut by `run.end` was dropped on paper: raising the end would release it just before it is needed.

@@ -320,3 +320,30 @@ def test_next_time_leaves_a_guess_behind_once_a_later_put_is_saved(story):
             assert ice.next_time("out") == days[0] * DAY
             for day in days:
                 ice.put("out", day * DAY, {"x": values(day)})
+
+
+@pytest.mark.parametrize("recover", ["alone", "together"])
+def test_a_run_keeps_a_cut_from_before_a_guess_however_frequent_its_cuts_are(story, recover):
+    text = f'storage.recover = "{recover}"' + MONTHLY.replace('"40d"', '"1d"')
+    text += '[components.air]\nranks = 1\ncheckpoint_every = "1d"\n'
+    text += 'inputs.ice = { from = "ice.out", every = "1d", between = "hold" }\n'
+
+    def run_job(end):
+        run.file.write_text(text.replace("END", f"{end}d"))
+        run.spec = load(run.file)
+        with run.up().link("ice") as ice, run.link("air") as air:
+            for t in ice.times(DAY):
+                if ice.due("out", t):
+                    ice.put("out", t, {"x": values(t // DAY)})
+                frame = air.get("ice", t)
+                ice.checkpoint(t + DAY), air.checkpoint(t + DAY)
+            ice.put("out", ice.next_time("out"), {"x": values(end)})
+        return frame["x"]
+
+    (run := story(text.replace("END", "40d"))).down()
+    run_job(40), run.down()
+    with pytest.raises(gridlink.UsageError, match="rewind --to"):
+        run_job(62)
+    run.down()
+    assert (done := cli("rewind", "--dir", run.dir, "--to", "31d")).returncode == 0, done.stderr
+    assert run_job(62).filled() == pytest.approx(values(59))
