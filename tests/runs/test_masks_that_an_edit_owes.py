@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from gridlink import ConfigError, Timeout
+from gridlink.launch.edits import kept_reads
 from gridlink.launch.rewind import rewind
 from gridlink.run_handle import RunHandle
 from tests.harness import cli
@@ -98,7 +99,8 @@ def test_a_new_map_may_leave_out_the_cells_that_the_old_one_did(story, tmp_path)
     check(run.link("air").get("ocean", 20), 10, np.roll(INDEX, 1) % SOUTH.size)
 
 
-def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(story):
+@pytest.mark.parametrize("upgraded", ["before the edit", "before the rewind", "after the rewind"])
+def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(story, monkeypatch, upgraded):
     def job(start, end):
         with run.link("air") as air:
             frames = {t: air.get("ocean", t) for t in range(start, end) if air.due("ocean", t)}
@@ -115,13 +117,18 @@ def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(story):
     with stand_in(globe(6, 4, COAST)) as ocean:
         put(ocean, *range(0, 180, 10))
     job(0, 60)
-    remask(run)
+    with monkeypatch.context() as patch:
+        if upgraded != "before the edit":  # 0.6.0 made no twins.
+            patch.setattr(kept_reads, "may_reopen", lambda *_: False)
+        remask(run)
     with stand_in(globe(6, 4)) as ocean:
         put(ocean, 180)
     job(60, 120)
     filled = job(120, 180)[150]
     np.testing.assert_allclose(filled["x"][0].filled(np.nan), values(130)[1])
     run.down()
+    if upgraded == "before the rewind":
+        run.up().down()
     rewind(run.folder, 120)
     run.up()
     with stand_in(globe(6, 4)) as ocean:
@@ -129,6 +136,9 @@ def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(story):
     frame = job(120, 180)[150]
     np.testing.assert_allclose(frame["x"].filled(np.nan), np.where(COAST, values(130), values(135)))
     np.testing.assert_allclose(frame.fraction("x"), np.where(COAST, 1, 0.8))
+    run.down()
+    edits = run.folder.manifest().run.edits
+    assert run.up().folder.manifest().run.edits == edits
 
 
 @pytest.mark.parametrize("change", ["mask", "period"])

@@ -20,6 +20,7 @@ from gridlink.launch.edits import earlier_states, folders, live_copy
 from gridlink.launch.edits.draft import Edit, Joins
 from gridlink.launch.edits.last_edit import mend_manifest
 from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.launch.edits.upgrade.lone_seams import need_twins
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder
 from gridlink.wire import widening
@@ -46,12 +47,15 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
         refuse_earlier_carryovers(run, folder)
         stored, maps = folder.manifest().run, map_digests.rewritten(run, folder)
         is_asked = new_cells or new_masks or maps or other_edits(stored, run)
+        mends_seams = not locks.running(folder) and need_twins(folder)
         try:
-            if is_asked or joins.wider_stand_ins:
+            if is_asked or joins.wider_stand_ins or mends_seams:
                 _make_edit(run, folder, joins)
         except (ConfigError, OSError, StoreUnavailable) as error:
-            if not is_asked:
+            if not is_asked and joins.wider_stand_ins:
                 log.warning("A stand-in's mask cannot widen yet: %s", error)
+            elif not is_asked:
+                log.warning("After a rewind, a mean may still lack a new mask's cells: %s", error)
             elif not isinstance(error, ConfigError):
                 raise ConfigError(f"An edit cannot be written to {folder.path}: {error}") from None
             elif maps or other_edits(stored, _with_ranks(run, stored)):
