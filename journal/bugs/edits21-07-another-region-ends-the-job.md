@@ -9,10 +9,8 @@
 **Cause.** The fix of `lab/04` heeded a region only with a size.
 
 **Fix.** Without `--grid`, the region is cut out of the source's stored grid. That also notices a `--grid` that was
-taken out of an archiver's command. Rectilinear grids are compared by their edges, and others by their shapes.
+taken out of an archiver's command.
 
 **Cost.** None.
 
 **Test.** `test_an_archivers_region_is_known_by_its_cells` in tests/runs/test_what_an_edit_leaves_alone.py.
-
-**Open.** What is left is under `lab/04`.

@@ -8,13 +8,14 @@
 
 **Cause.** Any `command` was taken for harmless.
 
-**Fix.** `check` and `run` compare a changed `--grid` or `--region` with the grid that joined: a size by its edges, and a
-file by its shape. They advise a new name for the component.
+**Fix.** `check` and `run` compare a changed `--grid` or `--region` with the grid that joined, by its edges or corners.
+They fill in the run file's `env` first, and advise a new name for the component.
 
-**Cost.** None. A grid that only the shell can tell, or a viewer's `--grid` that is taken out, is still refused only at the join.
+**Cost.** None. A grid that only the job's own shell can tell is still refused only at the join, since `check` cannot know
+that environment.
 
 **Test.** `test_another_grid_in_an_archivers_command_is_refused_before_the_job` in
-tests/runs/test_edits_and_the_users_files.py.
+tests/runs/test_edits_and_the_users_files.py, and tests/runs/test_grids_in_commands.py.
 
-**Open.** Those two, another region of a grid that the run file names, and another curvilinear grid of the same shape. No fix was tried.
-tests/known_issues/test_what_a_start_refuses.py has the expected failure.
+**A wrong guess.** A viewer whose `--grid` is taken out was listed as a miss, with an expected failure that asked only
+`check`. Such a viewer takes the grid that it joined with, so there is nothing to refuse.

@@ -3,6 +3,7 @@
 import re
 from contextlib import suppress
 from pathlib import Path
+from string import Template
 
 import numpy as np
 
@@ -36,10 +37,15 @@ def refuse_other_grids(run: RunSpec, folder: RunFolder, home: Path) -> None:
             )
 
 
+def _command(spec: ComponentSpec) -> str:
+    """With the run file's variables, but for those that the command itself may set."""
+    known = {k: v for k, v in (spec.env or {}).items() if f"{k}=" not in spec.command}
+    return Template(spec.command).safe_substitute(known)
+
+
 def _options(spec: ComponentSpec) -> list[str]:
-    found = (
-        re.search(rf"--{key}[=\s]+['\"]?([^\s'\";]+)", spec.command) for key in ("grid", "region")
-    )
+    command = _command(spec)
+    found = (re.search(rf"--{key}[=\s]+['\"]?([^\s'\";]+)", command) for key in ("grid", "region"))
     return [each[1] if each else "" for each in found]
 
 
@@ -56,20 +62,24 @@ def _has_other_grid(run: RunSpec, name: str, folder: RunFolder, home: Path) -> b
 
 
 def _asked_for(spec: ComponentSpec, read: Coupling, stored: StoredRun, home: Path) -> Grid | None:
-    """None if only the shell, or the viewer, could tell."""
+    """None if only the shell could tell, or if a viewer would keep the grid that it has."""
     (given, region), grid = _options(spec), None
     if is_size(given):
         return chosen_grid(given, region)
     if (file := home / (spec.cwd or "") / given).is_file():
         grid = chosen_grid(str(file))
-    elif not given and own_program(spec) == "archive" and read.input.grid not in spec.grids:
+    elif not given and (source := spec.grids.get(read.input.grid)):
+        grid = Grid.from_file(source.file, **source.options)
+    elif not given and own_program(spec) == "archive":
         grid = whole_grid([*last_ranks(stored, read.producer).values()], read.output.grid)
-    if re.search(r"[$`]", spec.command) and not (given and region):
+    if re.search(r"[$`]", _command(spec)) and not (given and region):
         return None
     return within(grid, box_of(region)) if grid and region else grid
 
 
 def _differs(grid: Grid, cells: Cells) -> bool:
-    if grid.is_rectilinear and cells.rectilinear and grid.shape == tuple(cells.shape):
-        return not all(map(np.allclose, (grid.lon, grid.lat), (cells.lon, cells.lat)))
-    return grid.shape != tuple(cells.shape)
+    if grid.shape != tuple(cells.shape):
+        return True
+    own = grid.cells(cells.index)
+    pairs = (own.lon, cells.lon), (own.lat, cells.lat)
+    return any(a.shape == b.shape and not np.allclose(a, b, equal_nan=True) for a, b in pairs)
