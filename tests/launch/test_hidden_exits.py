@@ -92,3 +92,46 @@ def test_no_exit_hastens_a_detach_while_a_sibling_is_failing(sibling):
     endings = {0: Ending(f"{DETACHING}4", 0), 1: Ending(f"{DETACHING}4", None)}
     assert meant_closes(endings) == {0: 4}
     assert not meant_closes(endings | {1: sibling})
+
+
+CHECKPOINTING = """
+{before}
+with join() as link:
+    for t in link.times(10):
+        link.put("out", t, {{"x": [0.0]}})
+        {after}
+        link.checkpoint(t + 10), note(t + 10)
+"""
+
+
+def lone_model(start_run, command, before="", after=""):
+    text = model("ocean", puts=True, command=command, checkpoint_every=10)
+    run = start_run(f"run.end = 40\n{text}", up=False)
+    write(run, ocean=CHECKPOINTING.format(before=before, after=after))
+    (run.path / "ocean.sh").write_text("python ocean.py | cat")
+    return run
+
+
+@pytest.mark.parametrize("command", ["python ocean.py | cat", "sh ocean.sh"])
+def test_a_kill_before_the_last_checkpoint_is_restarted(start_run, command):
+    run = lone_model(start_run, command, after=f"t == 30 and once('failed') and {KILL}")
+    job(run).result()
+    assert notes(run, "ocean") == [10, 20, 30, 40]
+
+
+@pytest.mark.parametrize("command", ["python ocean.py | cat", "sh ocean.sh"])
+def test_a_hidden_crash_before_a_later_join_is_restarted(start_run, command):
+    run = lone_model(start_run, command, before="assert once('first') or not once('second')")
+    assert job(run, "--for", "20").wait() == 75
+    assert "had not joined" in job(run).result()
+    assert notes(run, "ocean") == [10, 20, 30, 40]
+
+
+def test_a_program_that_cannot_start_behind_a_pipe_fails_its_job(start_run):
+    command = job(lone_model(start_run, "./missing | cat"))
+    assert command.wait() == 1 and "had not joined" in command.output
+
+
+def test_a_model_that_finds_its_work_done_need_not_join(start_run):
+    run = lone_model(start_run, "python ocean.py | cat", before="once('first') or sys.exit()")
+    assert "Restarting" not in job(run).result() + job(run).result()

@@ -10,6 +10,7 @@ from functools import partial
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.config.command_status import forgives, has_pipe, is_only_python
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.cuts import ending_at
 from gridlink.wire import messages as m
@@ -91,11 +92,32 @@ class Outcomes:
             is_short = run.end and left and (has_ended_none or max(left) >= now)
             if is_short:
                 return f"had neither closed its link nor reached t={run.end}"
-            return suspicion if has_steps_left else ""
+            takes_checkpoints = run.components[rank.component].checkpoint_every
+            lacks_checkpoint = takes_checkpoints and record.checkpoint < run.end
+            return suspicion if has_steps_left or lacks_checkpoint else ""
 
+        def why_unjoined(rank: RankStatus) -> str:
+            """One that finds its work done need not join, nor one that its component leaves out."""
+            spec, record = run.components[rank.component], view.components[rank.component]
+            if is_only_python(spec.command) or forgives(spec.command):
+                return ""
+            if record.detached or rank.rank in record.detached_ranks:
+                return ""
+            if not rank.life:
+                has_streams = bool(spec.inputs or spec.outputs)
+                is_due = has_streams and has_pipe(spec.command) and rank.component not in joined
+            else:
+                reads = [can_read(rank, c) for c in wired if c.consumer == rank.component]
+                puts = [rank.outputs.get(name, 0) < run.end for name in spec.outputs]
+                must_run = has_pipe(spec.command) or bool(spec.checkpoint_every and puts)
+                is_due = must_run and rank.replaced and {*reads, *puts} == {True}
+            return "had not joined, though it had steps left" if is_due else ""
+
+        joined = {rank.component for rank in status.ranks if rank.life}
         for rank in () if view.run.stopping else status.ranks:
-            is_asked = rank.rank in named.get(rank.component, ()) and self._is_present(rank)
-            if is_asked and (why := why_missing(rank)):
+            if rank.rank not in named.get(rank.component, ()):
+                continue
+            if why := why_missing(rank) if self._is_present(rank) else why_unjoined(rank):
                 verdict.missing.setdefault(rank.component, {})[rank.rank] = why
         return verdict
 

@@ -2,8 +2,7 @@
 
 The brokers cannot say it: a link ends in `finally` or `with`, before it is known whether anything
 will catch the error. A note is a word, to which the process's exit adds its status. A killed one
-adds nothing, so the word is written beforehand wherever the brokers could not tell a kill from an
-end. In a run with an end, a rank that closes and exits with 0 writes no file.
+adds nothing, so the word is written beforehand.
 """
 
 import atexit
@@ -14,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from gridlink.client.calls._exit_status import append_at_exit
+from gridlink.config.command_status import is_only_python
 from gridlink.errors import EndOfStream, RunStopped, StepReleased
 from gridlink.wire.folder import RunFolder
 
@@ -34,7 +34,7 @@ class Ending(NamedTuple):
 
 
 class ExitNote:
-    def __init__(self, folder: RunFolder, component: str, rank: int, is_endless: bool) -> None:
+    def __init__(self, folder: RunFolder, component: str, rank: int, command: str) -> None:
         self._path = _notes(folder, component).absolute() / f"{rank}.{os.environ.get(START, '')}"
         if not (earlier := _latest.get(self._path)):
             append_at_exit(os.fsencode(self._path))
@@ -42,7 +42,8 @@ class ExitNote:
         self.is_orderly = False
         """Whether the link has closed, and not during an exception."""
         _latest[self._path] = self
-        self.say(OPEN if is_endless and START in os.environ else "")
+        may_be_hidden = START in os.environ and not is_only_python(command)
+        self.say(OPEN if may_be_hidden and not _is_worker() else "")
 
     def closing(self, life: int, unwinding: bool, detaches: bool) -> bool:
         """Before the brokers hear of it. False if a crash that follows might go unnoticed."""
@@ -96,6 +97,12 @@ def _notes_of(folder: RunFolder, component: str, rank: int | None) -> list[Path]
     with suppress(OSError):
         return list(_notes(folder, component).glob("*" if rank is None else f"{rank}.*"))
     return []
+
+
+def _is_worker() -> bool:
+    """One of `multiprocessing` always leaves by `_exit`, which would pass for a kill."""
+    module = sys.modules.get("multiprocessing")
+    return bool(module and module.parent_process())
 
 
 def _note_fatal_error() -> None:

@@ -1,14 +1,9 @@
 """What the notes of a task's ranks say against the status 0 of its command."""
 
-import re
 from collections.abc import Mapping
 
 from gridlink.client.calls.exit_note import AT_END, DETACHING, OPEN, RAISED, UNWINDING, Ending
-
-_ONLY_PYTHON = re.compile(r"\s*(?:exec\s+)?\S*python[\d.]*\s(?:[^|;&\n]|>&)*\s*")
-"""Its status is the program's own verdict, whatever became of that program's children."""
-_FORGIVES = re.compile(r"\|\|\s*(?:true|:|exit\s+0|test|\[)(?!\w)")
-_PIPE = re.compile(r"(?<!\|)\|(?!\|)")
+from gridlink.config.command_status import forgives, has_pipe, is_only_python
 
 
 def why_crashed(ending: Ending, command: str) -> str:
@@ -17,16 +12,16 @@ def why_crashed(ending: Ending, command: str) -> str:
         return f"had left on {ending.word.removeprefix(RAISED)}"
     if ending.word == UNWINDING and ending.status:
         return f"had left on an exception, and exited with {ending.status}"
-    return why_suspect(ending, command) if ending.status and _PIPE.search(command) else ""
+    return why_suspect(ending, command) if has_pipe(command) else ""
 
 
 def why_suspect(ending: Ending, command: str) -> str:
     """It is a crash if the rank had steps left. A script may know a status that means success."""
-    if ending.word == AT_END or _ONLY_PYTHON.fullmatch(command):
+    if ending.word == AT_END or is_only_python(command):
         return ""
     if ending.status is None and ending.word in (OPEN, UNWINDING):
         return "had been killed, or had left by _exit without an orderly close"
-    if ending.status and not _FORGIVES.search(command):
+    if ending.status and not forgives(command):
         return f"had itself exited with {ending.status}"
     return ""
 

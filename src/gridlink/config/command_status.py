@@ -1,0 +1,21 @@
+"""What the words of a component's command say about whose exit status it gives."""
+
+import re
+
+_ONLY_PYTHON = re.compile(r"\s*(?:exec\s+)?\S*python[\d.]*\s(?:[^|;&\n]|>&)*\s*")
+_FORGIVES = re.compile(r"\|\|\s*(?:true|:|exit\s+0|(?:test|\[)\s[^|;&\n]*)\s*$")
+_PIPE = re.compile(r"(?<![|>])\|(?!\|)")
+
+
+def is_only_python(command: str) -> bool:
+    """Its status is the program's own verdict, whatever became of that program's children."""
+    return bool(_ONLY_PYTHON.fullmatch(command))
+
+
+def forgives(command: str) -> bool:
+    """Whether it turns a failing status into 0 on purpose."""
+    return bool(_FORGIVES.search(command))
+
+
+def has_pipe(command: str) -> bool:
+    return bool(_PIPE.search(command))
