@@ -1,7 +1,10 @@
 """`down` may come while the ranks of a `gridlink run` make no call, and so hear nothing."""
 
+from contextlib import nullcontext
+
 import pytest
 
+from gridlink import RunStopped
 from gridlink.launch import local
 from gridlink.launch.launcher import LocalLauncher
 from gridlink.launch.supervisor import run as run_job
@@ -70,3 +73,18 @@ def test_a_stop_while_an_exit_is_judged_lets_a_closed_rank_finish(start_run):
     run = start_run(text + 'outputs.out = { every = 1, fields = ["x"] }', up=False)
     (run.path / "ocean.py").write_text(CLOSING)
     assert run_job(Overtaken(run.spec, run.folder), cwd=run.path) == 0
+
+
+@pytest.mark.parametrize("finished", [True, False])
+def test_a_machine_that_comes_back_to_a_finished_job_has_not_failed(start_run, finished):
+    class Late(LocalLauncher):
+        def announce_relaunch(self, *_):
+            local.down(self.folder)
+            raise RunStopped("the run was stopped.")
+
+        def has_finished(self):
+            return finished
+
+    run = start_run(LAGGING, up=False)
+    with nullcontext() if finished else pytest.raises(RunStopped):
+        assert run_job(Late(run.spec, run.folder), cwd=run.path) == 0

@@ -88,3 +88,10 @@ def test_so_does_one_whose_brokers_all_die_after_the_last_close(shares):
             blow(psutil.Process(broker.pid))
     (run.path / "go").touch()
     assert all(machine.wait() for machine in machines)  # The ocean cannot put its steps again.
+
+
+def test_a_whole_job_parts_the_futile_ones_around_it(shares):
+    run, start = shares
+    write(run, ocean="join().close()", extra="join().close()")
+    for count, status in (4, 0), (3, 75), (3, 75), (4, 0), (3, 75):
+        assert [machine.wait() for machine in start(count)] == [status] * count

@@ -116,6 +116,8 @@ def command(
             status = supervisor.leave_to_next_job(MachineLost(str(error)))
         if status == supervisor.OUT_OF_TIME:
             chain.count_job(place, launcher.reached, "Start the machines that are lost, or spares.")
+        elif status in (0, supervisor.AT_CUT):
+            chain.count_whole_job(place)
         return status
 
     while share:

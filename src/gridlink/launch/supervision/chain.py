@@ -16,6 +16,7 @@ from gridlink.wire.status import Status
 
 log = logging.getLogger(__name__)
 
+_NOTE = "progress"
 _IDLE_JOBS = 3
 """Among a century's monthly jobs, two in a row may well lose a node."""
 
@@ -61,7 +62,7 @@ def require_progress(
 
 def count_job(folder: RunFolder, reached: int | None, lack: str) -> None:
     """The same, for a job that has `reached` this, if that is known."""
-    note, before, idle = folder.path / "progress", 0, 0
+    note, before, idle = folder.path / _NOTE, 0, 0
     with suppress(OSError, ValueError):
         before, idle = map(int, note.read_bytes().split())
     reached = before if reached is None else reached
@@ -71,6 +72,11 @@ def count_job(folder: RunFolder, reached: int | None, lack: str) -> None:
         raise RunFailed(f"The chain stops: {idle} jobs in a row have shown no progress. {lack}")
     if idle:
         log.warning("This job has shown no progress. %s", lack)
+
+
+def count_whole_job(folder: RunFolder) -> None:
+    """The jobs without progress before it and after it are not in a row."""
+    (folder.path / _NOTE).unlink(missing_ok=True)
 
 
 def _progress(run: RunSpec, status: Status) -> tuple[int, str]:
