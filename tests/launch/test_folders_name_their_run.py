@@ -1,6 +1,8 @@
 """A machine's folder speaks for the run that it has served, and for no other."""
 
+import shutil
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -37,6 +39,23 @@ def test_commands_for_an_old_folder_leave_the_run_at_its_addresses_alone(old, st
     with join("ocean") as ocean, join("air") as air:
         exchange(ocean, air, 0, 10)
     assert all(broker.alive for broker in brokers)
+
+
+def test_commands_for_a_backup_leave_its_renamed_original_alone(old):
+    shutil.copytree(old.path / "disk0", backup := old.path / "backup", ignore=_sockets)
+    (old.path / "disk0").rename(folder := old.path / "renamed")
+    seeds = ",".join(RunFolder(folder).manifest().seeds)
+    brokers = [renamed(old, seeds, 0, "--name", "m0", "--dir", folder)]
+    brokers += [start(old, seeds, index) for index in (1, 2)]
+    wait_until(lambda: RunFolder(folder).card("m0").pid == brokers[0].pid)
+    voters(folder)
+    assert cli("detach", "air", "--dir", backup).returncode
+    cli("down", "--dir", backup)
+    assert voters(folder) and all(broker.alive for broker in brokers)
+
+
+def _sockets(folder, names):
+    return [name for name in names if Path(folder, name).is_socket()]
 
 
 def renamed(run, seeds, index, *options):

@@ -335,7 +335,8 @@ class RunFolder:
         manifest = self.manifest()
         if manifest.identity is None or manifest.home is None:
             return ""
-        if self.data_dir("").exists() and original_of(self.path, manifest.home):
+        is_new = self.path.stat().st_ino != manifest.home.inode  # Only then is a search worth it.
+        if self.data_dir("").exists() and original_of(self.path, manifest.home, search=is_new):
             return "an unstarted copy"
         return manifest.identity.run
 
