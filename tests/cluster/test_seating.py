@@ -82,6 +82,14 @@ def test_a_voter_yields_to_hearsay_only_for_want_of_a_quorum(votes):
     assert hearsay.own.seating == (Seating() if votes else FIRST)
 
 
+def test_a_voter_whose_seat_would_stay_yields_to_no_silence():
+    hearsay = told(me := seed(0), FIRST)
+    hearsay.review(me, False, 9 * PATIENCE)
+    assert (hearsay.own.seating, hearsay.withstood) == (Seating(), "there")
+    hearsay.hear([Rumour(FIRST, OURS, "there")], seed(2), me, 9 * PATIENCE)
+    assert hearsay.own.seating == FIRST
+
+
 def test_a_voter_follows_the_other_that_stays_at_once():
     assert told(seed(0), FIRST, sender=seed(2)).own.seating == FIRST
 

@@ -1,37 +1,13 @@
 """What three voters cannot know or survive."""
 
-import shutil
-
 from gridlink import GridlinkError
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.cluster.test_seats_and_stops import Cluster
-from tests.harness import cli, gridlink_command, wait_until
+from tests.harness import gridlink_command, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.launch.test_lost_quorum import _STAYS_A_LEARNER, seeded  # noqa: F401
 from tests.launch.test_voters import voters
-from tests.runs.stories import put
-
-
-@open_bug("voters/19")
-def test_recover_asks_before_it_goes_back_to_a_voter_that_was_cut_off(seeded):  # noqa: F811
-    """Behind a partition, three machines would keep the files that they have when all crash."""
-    seeded.kill(*range(5))
-    for index in 2, 3, 4:
-        shutil.make_archive(seeded.folder(index), "tar", seeded.folder(index))
-    seeded.start(*range(5))
-    with seeded.join("ocean") as ocean:
-        put(ocean, 20), ocean.checkpoint(30)
-    seeded.kill(*range(5), emptied=True)
-    for index in 2, 3, 4:
-        shutil.unpack_archive(
-            kept := seeded.folder(index).with_suffix(".tar"), seeded.folder(index)
-        )
-        kept.unlink()
-    seeded.start(*range(5))
-    done = cli("recover", "--dir", seeded.folder(2))
-    assert not done.returncode or "--go-back" in done.stderr, done.stderr
-    promised(done.returncode, done.stderr)
 
 
 @open_bug("voters/20")

@@ -34,7 +34,7 @@ def recover_from_the_seed_that_was_away(seeded):
     for index in (0, 1):
         shutil.rmtree(seeded.folder(index))
     seeded.start(*(index for index, broker in seeded.brokers.items() if not broker.alive))
-    recovery = cli("recover", "--dir", seeded.folder(2))
+    recovery = cli("recover", "--dir", seeded.folder(2), "--go-back")
     assert recovery.returncode == 0, recovery.stderr
 
 

@@ -100,7 +100,7 @@ def test_the_one_seed_with_a_disk_recovers_the_run(seeded, restarted):
     assert "does not answer" in cli("recover", "--dir", seeded.folder(2)).stderr
     seeded.start(0, 1)
     assert "the one that has kept its disk" in cli("recover", "--dir", seeded.folder(0)).stderr
-    recovery = cli("recover", "--dir", seeded.folder(2))
+    recovery = cli("recover", "--dir", seeded.folder(2), "--go-back")
     assert recovery.returncode == 0, recovery.stderr
     seeded.await_votes(3)
     seeded.kill(2, emptied=True)
@@ -143,3 +143,26 @@ def test_a_checkpoint_outwaits_an_etcd_that_only_stalls(start_run):
             send(members, signal.SIGCONT)
         checkpoint.result()
         assert ocean.restart_time == 10
+
+
+def test_recover_asks_before_it_goes_back_to_a_voter_that_was_cut_off(seeded):
+    """Behind a partition, three machines would keep the files that they have when all crash."""
+    seeded.kill(*range(5))
+    for index in 2, 3, 4:
+        shutil.make_archive(seeded.folder(index), "tar", seeded.folder(index))
+    seeded.start(*range(5))
+    with seeded.join("ocean") as ocean:
+        put(ocean, 20), ocean.checkpoint(30)
+    seeded.kill(*range(5), emptied=True)
+    for index in 2, 3, 4:
+        shutil.unpack_archive(
+            kept := seeded.folder(index).with_suffix(".tar"), seeded.folder(index)
+        )
+        kept.unlink()
+    seeded.start(*range(5))
+    done = cli("recover", "--dir", seeded.folder(2))
+    assert done.returncode and "ocean at t=20" in done.stderr and "--go-back" in done.stderr
+    assert "--go-back" in cli("recover", "--dir", seeded.folder(2)).stderr
+    done = cli("recover", "--dir", seeded.folder(2), "--go-back")
+    assert done.returncode == 0, done.stderr
+    nothing_saved_is_lost(seeded)

@@ -2,14 +2,19 @@
 
 import os
 import signal
+from contextlib import nullcontext
 from itertools import product
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
 from gridlink.client import admin
+from gridlink.launch.crash_report import MachineLost
+from gridlink.launch.per_machine import PerMachineLauncher
 from gridlink.launch.strays import send
-from gridlink.wire.folder import RunFolder
+from gridlink.wire.folder import BrokerInfo, RunFolder
+from gridlink.wire.messages import Absence
 from tests import harness
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, results, wait_until
@@ -165,3 +170,16 @@ def test_down_does_not_end_ranks_that_have_all_closed(start):
     cli("down", "--dir", run.path / "disk0")
     machines[3].wait()
     assert (run.path / "written").exists()
+
+
+@pytest.mark.parametrize("quorum", [True, False])
+def test_no_spare_is_blamed_for_what_a_coordinator_without_a_quorum_cannot_do(monkeypatch, quorum):
+    card = BrokerInfo(name="m1", life=1, address="", machine="m1", share="1/3")
+    absence = Absence(card=card, seconds=60, drained=False, needed=True, awaited=False)
+    losses = Mock(absent=[absence], quorum=quorum, reached=0)
+    monkeypatch.setattr("gridlink.client.admin.losses", lambda *_: losses)
+    monkeypatch.setattr("gridlink.client.admin.status", Mock())
+    launcher = Mock(PerMachineLauncher, run=Mock(lost=60), folder=None, reached=0, _weighed=None)
+    launcher._with_absent_ranks.return_value = "m1"
+    with pytest.raises(MachineLost, match="no spare") if quorum else nullcontext():
+        assert PerMachineLauncher.losses(launcher, 1) is losses

@@ -34,7 +34,7 @@ def test_no_saved_step_is_lost(start_run, restarted):
         seeded.kill(3, 4)
         seeded.start(3, 4)
     seeded.start(2, 0, 1)
-    recovery = cli("recover", "--dir", seeded.folder(2))
+    recovery = cli("recover", "--dir", seeded.folder(2), "--go-back")
     assert recovery.returncode == 0, recovery.stderr
     wait_until(lambda: not seeded.brokers[4].alive or serving() == 5)
     assert seeded.brokers[4].alive, seeded.brokers[4].output
@@ -72,7 +72,7 @@ def test_nor_if_that_seed_was_frozen_with_an_old_copy(start_run, checkpoint):
         seeded.brokers[index].popen.terminate()
         seeded.brokers[index].wait()
     seeded.start(*range(5))
-    recovery = cli("recover", "--dir", seeded.folder(stale))
+    recovery = cli("recover", "--dir", seeded.folder(stale), "--go-back")
     assert recovery.returncode == 0, recovery.stderr
     with seeded.join("ocean") as ocean, seeded.join("air") as air:
         assert ocean.next_time("out") == 40

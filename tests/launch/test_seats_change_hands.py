@@ -1,5 +1,6 @@
 """A seat moves by a commit in the one store, and no leftover disk undoes that."""
 
+import re
 import shutil
 
 import pytest
@@ -88,7 +89,8 @@ def test_voters_may_be_listed_as_seeds_in_other_places_than_their_seats(seeded):
         read(air, 0, 10)
 
 
-def test_a_voter_of_an_undone_job_does_not_undo_the_restore(start_run):
+@pytest.mark.parametrize("is_alone", [False, True], ids=["all at once", "one at first"])
+def test_a_voter_of_an_undone_job_does_not_undo_the_restore(start_run, is_alone):
     run = start_run(pair(ocean={"checkpoint_every": 10}, max_behind=8), up=False)
     disks = [run.path / f"disk{index}" for index in range(3)]
     for machines, t in (3, 0), (4, 10):
@@ -106,8 +108,11 @@ def test_a_voter_of_an_undone_job_does_not_undo_the_restore(start_run):
         shutil.unpack_archive(backup := disk.with_suffix(".tar"), disk)
         backup.unlink()
     seeds = free_seeds()
-    brokers = {index: start(run, seeds, index) for index in (3, 0, 1, 2)}
+    brokers = {index: start(run, seeds, index) for index in ((3, 2) if is_alone else (3, 0, 1, 2))}
     wait_until(lambda: job.folder.card("m2").pid == brokers[2].pid)
+    if is_alone:
+        wait_until(lambda: re.search("as after a restore|resuming from disk", brokers[2].output))
+        start(run, seeds, 0), start(run, seeds, 1)
     assert voters(disks[2]) == {"m0", "m1", "m2"}
     with job.join("ocean", 2) as ocean:
         assert (ocean.restart_time, ocean.next_time("out")) == (10, 10)
@@ -157,6 +162,24 @@ def test_a_seed_in_anothers_seat_votes_and_can_be_recovered_from(seeded):  # noq
         (disk / "voters.json").unlink()
     seeded.start(*range(5))
     recovery = cli("recover", "--dir", seeded.folder(0))
+    assert recovery.returncode == 0, recovery.stderr
+    with seeded.join("air") as air:
+        read(air, 0, 10)
+
+
+def test_a_voter_that_never_heard_of_a_move_can_be_recovered_from(seeded):  # noqa: F811
+    """As if all had crashed just after the commit, before the newcomer had a member's disk."""
+    before = (note := seeded.folder(2) / "data/m2/voters.json").read_bytes()
+    admin.drain(RunFolder(seeded.folder(4)), "m0")
+    assert seeded.brokers[0].wait() == 0
+    assert voters(seeded.folder(4)) == {"m1", "m2", "m3"}
+    seeded.kill(1, 2, 3, 4)
+    note.write_bytes(before)
+    for index in 1, 3:
+        shutil.rmtree(seeded.folder(index) / f"data/m{index}/etcd")
+    seeded.start(1, 2, 3, 4)
+    wait_until(lambda: "as after a restore" in seeded.brokers[2].output)
+    recovery = cli("recover", "--dir", seeded.folder(2), "--go-back")
     assert recovery.returncode == 0, recovery.stderr
     with seeded.join("air") as air:
         read(air, 0, 10)

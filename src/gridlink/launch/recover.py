@@ -86,8 +86,11 @@ def _give_back_seats(folder: RunFolder, names: list[str]) -> bool:
             if time.monotonic() > give_up:
                 raise ConfigError(f"{_UNCHANGED}: {error}.") from None
             time.sleep(0.5)
-    for address in addresses if seats else ():
-        _seats(folder, address, seating.giving(seats, run.run or seating.run))
+    # The one voter that is left may have missed the last move, and takes no hearsay of it.
+    is_alone = bool(seating.number) and lost_seats.with_records(seating, present) == {*names}
+    decided = seating.giving(seats, run.run or seating.run) if seats else seating
+    for address in addresses if seats or is_alone else ():
+        _seats(folder, address, decided)
     return bool(seats)
 
 

@@ -17,9 +17,7 @@ def heirs(
     if not seating.number:
         return {}
     seated = {seating.seat_of(each.voter) for each in present}
-    survivors = {
-        each.voter.name for each in present if each.has_records and seating.tenure(each.voter)
-    }
+    survivors = with_records(seating, present)
     vacant = {seat: old for seat, old in enumerate(seating.voters) if seat not in seated}
     if len(survivors) > 1 or not vacant:
         return {}
@@ -41,6 +39,10 @@ def heirs(
         heir = free.pop(seat if seat in free else min(free))
         given[seat] = None if heir.seed == seat else heir
     return given
+
+
+def with_records(seating: Seating, present: list[Attendee]) -> set[str]:
+    return {each.voter.name for each in present if each.has_records and seating.tenure(each.voter)}
 
 
 def _succeeds(new: Voter, old: Voter) -> bool:

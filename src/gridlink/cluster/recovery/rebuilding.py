@@ -110,9 +110,8 @@ class Rebuilding:
 
         A shard moves only from one of its holders. So it cannot have, if they are all here.
         Otherwise their disks are the same whether it did or not, since they may have been cut off.
+        A voter's is no better, since the other two had a quorum without it.
         """
-        if self._has_voter:
-            return {}
         known, unsure = self._all, {}
         pinned = {
             p.shard

@@ -3,6 +3,9 @@
 Only the store's word, or `recover`'s, is sure. What brokers pass on is needed to find the store,
 but may come from another run's disk, or from a job that a restored backup has undone. So it is
 always used for addresses, but a voter with records yields to it only for want of a quorum.
+
+One whose seat would stay never does. A newcomer votes only once both that stay have the new seating
+on disk. So either it has no vote to offer, or this disk has been restored from before the move.
 """
 
 from collections.abc import Iterable
@@ -23,6 +26,8 @@ class Hearsay:
         """The seating that it goes by, and whose word that is."""
         self.firm = stored
         """The one to keep for later jobs."""
+        self.withstood = ""
+        """The origin of the last seating that it did not yield to, though it had no quorum."""
         self._later: dict[str, Rumour] = {}
         """By key, like the next two."""
         self._heard_at: dict[str, float] = {}
@@ -63,7 +68,10 @@ class Hearsay:
         elif now - self._heard_at[new.key] >= PATIENCE and votes:
             self._disproved.add(new.key)
         elif now - self._heard_at[new.key] >= PATIENCE:
-            self._adopt(self.latest, firmly=True)
+            if old.tenure(me.voter) != new.tenure(me.voter):
+                self._adopt(self.latest, firmly=True)
+            else:
+                self.withstood = self.latest.origin
 
     def obey(self, decided: Seating, votes: bool) -> None:
         """An earlier seating undoes hearsay. Against anything better it has only come late."""
