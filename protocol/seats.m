@@ -1,7 +1,8 @@
 -- A seat in the run's own etcd changes hands, and brokers hear of that in any order, or never.
 -- The voter that is replaced may only have been cut off. Raft within one quorum is taken as given.
+-- Brokers 0 to 2 are the seeds. One that has lost its seat may be given its own again, or another's.
 
-type Flaw: enum { none, seatings_meet, vote_at_once, learn_from_one, keep_old_disk };
+type Flaw: enum { none, seatings_meet, vote_at_once, learn_from_one, keep_old_disk, disk_changes_seat };
 
 const FLAW: none;
 
@@ -71,6 +72,7 @@ ruleset b: Broker; n: Seating do
   rule "a broker hears of a later seating" heard[b] < n & n <= decided ==> begin
     if !exists s: Seat do
       owner[n][s] = b & owner[heard[b]][s] = b & (since[n][s] <= heard[b] | FLAW = keep_old_disk)
+      | FLAW = disk_changes_seat & b < 3 & s != b & owner[n][s] = b & seated(b, heard[b])
     end then
       log[b] := 0; votes[b] := FLAW = vote_at_once & seated(b, n);
     end;

@@ -16,8 +16,8 @@ reads.
 
 **Test.** `test_a_crash_that_a_pipe_hides_is_restarted`, in `tests/launch/test_what_counts_as_finished.py`.
 
-**A second fix,** for a run with no end, where the brokers cannot tell a killed rank from one that chose to stop. There a rank
+**A second fix,** for a run with no end, where the brokers cannot tell a killed rank from one that chose to stop. So a rank
 writes a note as it joins. Its close removes the note, and its exit adds its status. A note with no status is a crash if
-the rank had steps left. It costs a file for each such rank, and an unclosed `_exit(0)` passes for a kill unless the
+the rank had steps left or is behind a pipe. It costs a file for each such rank, and an unclosed `_exit(0)` passes for a kill unless the
 command is only a Python program. See `test_a_hidden_crash_is_restarted_in_a_run_without_an_end`, in
 `tests/launch/test_hidden_exits.py`.

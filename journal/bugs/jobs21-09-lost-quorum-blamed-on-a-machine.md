@@ -16,3 +16,4 @@ had counted its own 20 s, and the spare named no cause. It now says that they ha
 **Cost.** None.
 
 **Test.** `test_a_job_that_loses_two_voters_says_so_and_the_next_goes_on`, in `tests/launch/test_lost_shares.py`.
+There, `test_no_spare_is_blamed_for_what_a_coordinator_without_a_quorum_cannot_do` shows the first without a race.

@@ -16,8 +16,11 @@ The coordinator's word undoes hearsay.
 
 **Test.** `test_a_voter_of_an_undone_job_does_not_undo_the_restore`, in tests/launch/test_seats_change_hands.py.
 
-One restored voter that is alone with the leftover for those 20 s still follows it. That is, byte for byte, a voter that
-has missed a job.
+**A second fix.** One restored voter that was alone with the leftover for those 20 s still followed it, and then convinced the
+others. That was wrongly thought to be the same, byte for byte, as a voter that has missed a job. But a newcomer votes only
+once both voters that stay have the new seating on disk. So one that would stay gains no quorum by yielding, and now never
+does. It follows the other that stays, the coordinator, or `recover`.
 
-**That case is still open.** The other two restored voters then follow too, and the model restarts from the undone job's
-checkpoint. No fix was tried. tests/known_issues/test_clones_and_leftovers.py shows it.
+Its cost is a wait after two faults at once: one voter has a disk from before a move, and the other that stayed is away. Its log says so.
+Two leftover voters are a quorum, and to them a restored third is only an old disk.
+The same test covers it, with `test_a_voter_that_never_heard_of_a_move_can_be_recovered_from`.

@@ -1,4 +1,4 @@
-# `recover` from a voter that was cut off goes back without being asked
+# `recover` from a voter that was cut off went back without being asked
 
 `voters/19`
 
@@ -9,8 +9,11 @@ lost. `recover` on the third succeeds, and only names the checkpoints that it ha
 
 **Cause.** The disks that are left are the same as if the two had been lost at the moment of the cut.
 
-**It is open.** No fix was built. The steps are gone whatever is done, so the fault is the silence. The one remedy is to
-ask for `--go-back` whenever a lost voter held a shard, as with three lost voters: delete the first test in
-`Rebuilding.unwitnessed`. That would refuse the documented recovery from two lost voters nearly always.
+**Fix.** `recover` asks for `--go-back` whenever a lost machine held a shard, whether or not a voter is left
+(`Rebuilding.unwitnessed`). The steps are gone whatever is done, so the fault was the silence.
 
-**Test.** `test_recover_asks_before_it_goes_back_to_a_voter_that_was_cut_off`, in tests/known_issues/test_voters.py.
+**Cost.** Most recoveries from two lost voters now need `--go-back`, and eight tests gained it. No evidence could spare
+them: a broker that was down, or heard only silence, has the same disk in both cases. A reset connection shows that a
+voter died, but not that it stayed dead. Before it refuses, `recover` has already had the three form a store again.
+
+**Test.** `test_recover_asks_before_it_goes_back_to_a_voter_that_was_cut_off`, in tests/launch/test_lost_quorum.py.

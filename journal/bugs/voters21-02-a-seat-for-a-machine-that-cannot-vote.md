@@ -18,6 +18,7 @@ are stored, since a move may change the coordinator. For an empty seat, the othe
 **Test.** `test_no_sound_voter_makes_way_for_a_machine_without_room_for_etcd` and
 `test_a_machine_that_never_came_to_vote_unseats_nobody_again`, in tests/cluster/test_choosing_voters.py.
 
-**Still open.** If etcd fails for another reason, only two vote for 2 minutes, once in each life of that broker. No fix was
-tried: a shorter wait would also unseat a slow learner, and a fourth member is [not built](../one-way-to-move-a-seat.md).
-See `test_a_seat_is_soon_taken_back_from_a_newcomer_whose_etcd_does_not_start`, in tests/known_issues/test_voters.py.
+**A second fix.** If etcd failed for another reason, only two voted for 2 minutes. A shorter wait for all would also
+unseat a slow learner. So a broker now says when its member has ended three times in 10 s, and its seat then moves after 10 s.
+A member that runs and never votes cannot be told from a slow one, and is part of [voters/20](voters-20-a-loss-while-a-seat-changes-hands.md).
+See `test_a_seat_is_soon_taken_from_a_newcomer_whose_etcd_does_not_start`, in tests/launch/test_lost_quorum.py.

@@ -1,5 +1,6 @@
 """Seeds that come back without their disks, one after the other."""
 
+import os
 import shutil
 import signal
 
@@ -166,3 +167,20 @@ def test_recover_asks_before_it_goes_back_to_a_voter_that_was_cut_off(seeded):
     done = cli("recover", "--dir", seeded.folder(2), "--go-back")
     assert done.returncode == 0, done.stderr
     nothing_saved_is_lost(seeded)
+
+
+def test_a_seat_is_soon_taken_from_a_newcomer_whose_etcd_does_not_start(start_run, tmp_path):
+    """With this `lost`, a slow learner is given longer than the test may take."""
+    etcd_or_skip()
+    text = 'timeouts = { lost = "1h", stalled = "2h" }\n' + pair()
+    seeded = Seeded(start_run(text, up=False))
+    seeded.join("ocean").close()
+    (tmp_path / "etcd").write_text("#!/bin/sh\nexit 1")
+    (tmp_path / "etcd").chmod(0o700)
+    seeded.kill(3)
+    seeded.start(3, env={"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+    folder, back = RunFolder(seeded.folder(4)), (seeded.brokers[3].pid, "up")
+    wait_until(lambda: back in [(b.pid, b.state) for b in admin.status(folder, PATIENCE).brokers])
+    seeded.run.start(gridlink_command("drain", "m0", "--dir", folder.path))
+    wait_until(lambda: "is no longer a voter" in seeded.brokers[3].output)
+    seeded.await_votes(3)

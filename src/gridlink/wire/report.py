@@ -139,6 +139,8 @@ class Health(Struct, array_like=True):
     votes: bool | None = None
     ending: bool = False
     """It has had SIGTERM, and serves on for a moment so that the run can stop in good order."""
+    cannot_vote: bool = False
+    """It has a seat, and its member of etcd ends as often as it is started."""
 
 
 def _waits(ranks: Iterable[RankReport]) -> list[Wait]:

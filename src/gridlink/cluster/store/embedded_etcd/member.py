@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -29,6 +30,8 @@ T = TypeVar("T")
 
 RESTART_PAUSE = 0.5
 _MOST_PATIENCE = 32
+_ENDS, _WITHIN = 3, 10.0
+"""A member that has ended so often in so many seconds is broken, and not just slow."""
 
 
 def find_etcd() -> str:
@@ -97,6 +100,7 @@ class EtcdMember:
         self.state = "starting"
         """What the member is doing, in words for an operator."""
         self._established = self._recovered = False
+        self._ends: tuple[float, ...] = ()
         self._closing = threading.Event()
         self._starting = threading.Lock()
         self._supervisor: subprocess.Popen[bytes] | None = None
@@ -106,6 +110,10 @@ class EtcdMember:
     @property
     def votes(self) -> bool:
         return self.state == "serving"
+
+    @property
+    def keeps_failing(self) -> bool:
+        return sum(end > time.monotonic() - _WITHIN for end in self._ends) == _ENDS
 
     def get(self, key: str) -> bytes | None:
         return self._call(lambda: self._store.get(key))
@@ -157,6 +165,7 @@ class EtcdMember:
                 self._run_supervisor()
             except (OSError, ConfigError) as error:
                 self._hear(Report(f"cannot run: {error}", serious=True))
+            self._ends = (*self._ends, time.monotonic())[-_ENDS:]
             if self._closing.wait(RESTART_PAUSE):
                 return
 
