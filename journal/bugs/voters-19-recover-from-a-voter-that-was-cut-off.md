@@ -12,7 +12,7 @@ lost. `recover` on the third succeeds, and only names the checkpoints that it ha
 **Fix.** `recover` asks for `--go-back` whenever a lost machine held a shard, whether or not a voter is left
 (`Rebuilding.unwitnessed`). The steps are gone whatever is done, so the fault was the silence.
 
-**Cost.** Most recoveries from two lost voters now need `--go-back`, and eight tests gained it. No evidence could spare
+**Cost.** Most recoveries from two lost voters now need `--go-back`, and nine tests gained it. No evidence could spare
 them: a broker that was down, or heard only silence, has the same disk in both cases. A reset connection shows that a
 voter died, but not that it stayed dead. Before it refuses, `recover` has already had the three form a store again.
 

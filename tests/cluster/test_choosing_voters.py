@@ -55,7 +55,7 @@ def test_one_voters_records_are_enough_where_no_broker_has_a_copy(start_run, mis
     peer, card = Mock(), replace(cluster.card(0), identity=run.identity)
     roll_call.hold(peer, m.RegisterBroker(card, disks, Health(), ""))
     roll_call.hear(peer, m.KeptRecords())
-    rebuilt = roll_call.rebuilt(go_back=False)
+    rebuilt = roll_call.rebuilt(go_back=True)
     if missed_a_job:
         assert isinstance(rebuilt, Failure)
     else:
