@@ -61,7 +61,7 @@ from its file, and one whose grid is also another source's, which a new run refu
 
 **Left.** By hand, or beside a model that cannot restart, the job fails once (`tests/known_issues/test_files_and_settings.py`). The second
 start was not tried under Slurm. Reads that were made before the mask widened had
-`fill` and `coverage` by the old one; nothing could have known better.
+`fill` and `coverage` by the old one; nothing could have known better, since that job has not got the later files. It has an expected failure there too.
 
 **Cost.** A later job reads its whole sample, even once it has seen cells move. After an edit it opens its files a third time. A job that needs a wider mask starts twice.
 

@@ -1,5 +1,7 @@
 """A total arrives once and whole, and a record whose dating has two readings is asked about."""
 
+from contextlib import nullcontext
+
 import netCDF4
 import numpy as np
 import pytest
@@ -284,3 +286,32 @@ def test_a_lone_sum_by_cdo_may_be_of_a_part_of_its_day(tmp_path):
     assert whole[0].identical(part[0])
     with pytest.raises(ConfigError, match="cdo settbounds"):
         opened(part, tmp_path, rain("1d"), until=0)
+
+
+@pytest.mark.parametrize(("stamped", "at_midnight"), [(None, 0), ("middle", 3), ("instant", 2)])
+def test_a_held_climatology_that_is_dated_at_noon_is_asked_about(stamped, at_midnight, tmp_path):
+    files = monthly("", None, np.arange(365) + 0.5, "Mon: cdo ydaymean -daymean a.nc b.nc")
+    options = {"between": "hold", "cycle": Years(1), "stamped": stamped}
+    if stamped:
+        assert put(opened(files, tmp_path, rain("1d"), **options), [2]) == [at_midnight]
+    else:
+        with pytest.raises(ConfigError, match="--stamped x=instant"):
+            opened(files, tmp_path, rain("1d"), **options)
+
+
+@pytest.mark.parametrize(
+    ("end", "until", "between", "is_refused"),
+    [
+        ("24months", 364, "linear", True),
+        ("24months", 349, "linear", False),
+        ("24months", 364, "hold", False),
+        ("12months", 364, "linear", False),
+    ],
+)
+def test_the_last_mean_stands_alone_only_where_the_run_ends(
+    end, until, between, is_refused, tmp_path
+):
+    run = rain("1d", more=f'run.end = "{end}"')
+    data = opened(monthly("time: mean"), tmp_path, run, until=until * DAY, between=between)
+    with pytest.raises(ConfigError, match="the record after") if is_refused else nullcontext():
+        data.require_from("out", 0)

@@ -1,15 +1,12 @@
 """Open bugs of forcing files, means and run files."""
 
-import sys
-from subprocess import PIPE, Popen
-
 import numpy as np
 
 from gridlink import ConfigError, RunHandle
 from gridlink.apps.stand_in import stand_in
 from gridlink.forcing import Forcing, grid
 from tests.bindings.forced import DAY, run_file, saved
-from tests.bindings.netcdf_files import dataset
+from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_dates_and_zeros import with_land
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_fields import ONES, SOUTH
@@ -63,19 +60,20 @@ def test_later_files_do_not_shift_the_series_in_the_first_job_after_0_4_0(start_
     promised(later.wait(), "the seventh day is put as the fourth")
 
 
-@open_bug("clients13/03")
-def test_a_netcdf_4_file_is_read_while_another_program_appends_to_it(tmp_path):
-    data = opened([uniform([1, 2, 3], [0, 1, 2], units="1")], tmp_path, run_file('{ x = "1" }'))
-    hold = "import netCDF4; file = netCDF4.Dataset('0.nc', 'a'); print(flush=True); input()"
-    with Popen([sys.executable, "-c", hold], cwd=tmp_path, stdin=PIPE, stdout=PIPE) as writer:
-        writer.stdout.readline()
-        found = outcome(data.at, "out", DAY)
-        writer.communicate(b"\n")
-    promised(not isinstance(found, ConfigError), found)
-
-
 def test_full_cover_that_is_packed_in_single_precision_is_no_more_than_1(tmp_path):
     cover = uniform([1, 1], [0, 1], units="1")
     cover.x.encoding = {"dtype": "i2", "scale_factor": np.float32(0.001), "_FillValue": -999}
     most = opened([cover], tmp_path, run_file('{ x = "1" }')).at("out", 0)["x"].max()
     promised(most == 1, most)
+
+
+@open_bug("user/02")
+def test_a_read_from_before_the_mask_widened_is_filled_as_in_an_unbroken_run(start_run, tmp_path):
+    def first_read(missing):
+        run = start_run(run_file(read='fill = "nearest"'))
+        job(run, tmp_path, missing, "0").result()
+        with run.join("model", grid=grid_of(4)) as link:
+            return link.get("in", 0)["x"].tolist()
+
+    with_later_files, without = first_read((2, 1)), first_read((2, 2))
+    promised(without == with_later_files, without)

@@ -30,6 +30,7 @@ from gridlink.forcing.records import (
     Stamped,
     placed,
     refuse_mixed_calendars,
+    refuse_unbounded,
     refuse_unlabelled,
 )
 from gridlink.forcing.region import cells_read
@@ -219,6 +220,7 @@ class ForcingData:
             _refuse_uncovered(run, one, spec, first, self.last)
             if first <= _last_put(run, spec, self.last):
                 _require_the_record_before(run, one, first)
+                _require_the_record_after(run, one, spec, self.last)
 
     def at(self, output: str, t: int) -> dict[str, "np.ma.MaskedArray[Any, Any]"]:
         """The fields to put."""
@@ -299,6 +301,7 @@ def _as_put(
     if not is_held(records, between):
         refuse_unlabelled(records)
         return records
+    refuse_unbounded(records)
     records = without_part_totals(adjoining(records, units), output.every, units)
     refuse_other_periods(records, output.every, units)
     return records
@@ -343,6 +346,18 @@ def _require_the_record_before(run: RunSpec, one: Series, first: int) -> None:
             f'"{one.variable}" is put from {time_label(run, first)}, and until '
             f"{time_label(run, one.first_mark)} its values depend on the record before "
             f"{one.records[0]}. Give that record's file too."
+        )
+
+
+def _require_the_record_after(run: RunSpec, one: Series, output: OutputSpec, last: int) -> None:
+    """Nor may the last, if the run is known to go on past its bounds."""
+    if not (one.span and run.end) or one.last_mark is None:
+        return
+    goes_on = _last_put(run, output, output.boundary(run.end)) > one.span[1]
+    if goes_on and _last_put(run, output, last) > one.last_mark:
+        raise ConfigError(
+            f'"{one.variable}" is put past {time_label(run, one.last_mark)}, where its values '
+            f"depend on the record after {one.records[-1]}. Give that record's file too."
         )
 
 

@@ -164,13 +164,24 @@ def _refuse_doubtful(records: list[Record], units: str) -> None:
     with any_year():
         dates = cftime.num2date(times, units, first.calendar)
     if first.begin < first.end or not _is_in_the_middle(dates, int(np.diff(times).min())):
-        name = first.field.variable
-        raise ConfigError(
-            f"{first.field} may be a climatology, and does not show whether its records are "
-            f"snapshots or means. For snapshots, give --stamped {name}=instant. For means, say "
-            f"where each is dated in its interval: --stamped {name}=start, middle or end. CDO "
-            "dates a mean of snapshots at the end."
-        )
+        raise _doubt(first)
+
+
+def refuse_unbounded(records: Sequence[Record]) -> None:
+    """To be held, a mean begins half an interval before a snapshot of the same date."""
+    is_unsaid = all(r.is_doubtful and not r.method and r.begin == r.end for r in records)
+    if is_unsaid and len(records) > 1 and not records[0].field.step_type:
+        raise _doubt(records[0])
+
+
+def _doubt(first: Record) -> ConfigError:
+    name = first.field.variable
+    return ConfigError(
+        f"{first.field} may be a climatology, and does not show whether its records are "
+        f"snapshots or means. For snapshots, give --stamped {name}=instant. For means, say "
+        f"where each is dated in its interval: --stamped {name}=start, middle or end. CDO "
+        "dates a mean of snapshots at the end."
+    )
 
 
 def refuse_unlabelled(records: Sequence[Record]) -> None:

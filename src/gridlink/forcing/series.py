@@ -143,6 +143,8 @@ class Series:
         """The first and last model time that it covers; None if it covers all."""
         self.first_mark = marks[0] - origin
         """The model time from which no earlier record would have a part in the value."""
+        self.last_mark = None if self._holds else marks[-1] - origin
+        """The model time after which a later record would have one, if it is interpolated."""
         self._cycle: FixedCycle | YearlyCycle | None = None
         if is_constant:
             return

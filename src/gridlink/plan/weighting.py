@@ -133,6 +133,9 @@ def _by_map(
     if extensive:
         with _excusing(excused):
             mapfile.refuse_unconserving(path)
+    if read.merge_begins is not UNSET:
+        with _excusing(excused):
+            mapfile.refuse_coasts_without_shares(path)
     if not by_cell:
         mapfile.refuse_local(path)
     rows, needs_negatives = mapfile.read_rows(path, source, target), mapfile.needs_negatives(path)

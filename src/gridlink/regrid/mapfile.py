@@ -190,6 +190,17 @@ def refuse_local(path: str | os.PathLike[str]) -> None:
             )
 
 
+def refuse_coasts_without_shares(path: str | os.PathLike[str]) -> None:
+    """For a part of a merge. An interpolation's rows sum to 1 however little of a cell is sea."""
+    with open_file(path) as file:
+        method, mask = other_method(file), side_of(file, "source").mask
+        if method and mask in file and (file.numbers(mask) <= 0).any() and not _adds_totals(file):
+            raise file.error(
+                f'a map of the method "{method}" does not say what share of a coastal cell its '
+                "sources cover, which a part of a merge needs. Use a conservative map, or none."
+            )
+
+
 def unused(path: str | os.PathLike[str]) -> str:
     """What of the map is left out, if anything is. Raises ConfigError if it cannot be applied."""
     with open_file(path) as file:

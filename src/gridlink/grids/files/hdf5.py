@@ -4,11 +4,13 @@ On opening a file the library walks the objects of its global heaps. If a damage
 zeros, it takes steps of no bytes for ever, and cannot be interrupted.
 """
 
+import fcntl
 import logging
 import os
 import re
 import struct
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import takewhile
@@ -18,6 +20,8 @@ from typing import BinaryIO
 log = logging.getLogger(__name__)
 _SLOW = 5.0
 """Seconds for an opening."""
+_LONGEST_APPEND = 60.0
+"""Seconds for which a writer is waited for."""
 _SEARCHED = 4 << 20
 """Bytes at each end of the file. Heaps are written when variables are defined."""
 
@@ -79,3 +83,18 @@ def _walk(stream: BinaryIO, starts: Iterable[int]) -> None:
                 if step == 0 or step >> 63:
                     raise ValueError(f"a heap is broken at byte {start + walked:,}")
                 walked = min(walked + step, end)
+
+
+def await_writer(path: Path, since: float) -> bool:
+    """Whether one had the file locked, and has let it go in time. `since` is a monotonic time."""
+    was_locked = False
+    with suppress(OSError), path.open("rb") as stream:
+        while time.monotonic() < since + _LONGEST_APPEND:
+            with suppress(BlockingIOError):
+                fcntl.flock(stream, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                return was_locked
+            if not was_locked:
+                log.warning("%s: waiting for the program that has it open for writing.", path)
+            was_locked = True
+            time.sleep(0.1)
+    return False

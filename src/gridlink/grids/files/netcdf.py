@@ -4,6 +4,7 @@ import math
 import os
 import re
 import threading
+import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
@@ -248,11 +249,8 @@ def open_file(path: str | os.PathLike[str]) -> Iterator[File]:
     """Open a local netCDF file. Other threads' files wait until it is closed."""
     path = Path(path)
     depend_on(path)
-    image: Any = _check_format(path)
+    dataset = _opened(path)
     with _LIBRARY, np.errstate(all="ignore"):
-        with _reading(path), hdf5.watched(path):
-            # The path is absolute, so it is never taken for a URL.
-            dataset = netCDF4.Dataset(path.resolve(), memory=image)
         try:
             yield File(path, dataset)
         except MemoryError as error:
@@ -260,3 +258,18 @@ def open_file(path: str | os.PathLike[str]) -> Iterator[File]:
         finally:
             with _reading(path):
                 dataset.close()
+
+
+def _opened(path: Path) -> netCDF4.Dataset:
+    """The library has one error for damage and for a lock, which may be gone a moment later."""
+    began, is_last = time.monotonic(), False
+    while True:
+        image: Any = _check_format(path)
+        try:
+            with _LIBRARY, np.errstate(all="ignore"), _reading(path), hdf5.watched(path):
+                # The path is absolute, so it is never taken for a URL.
+                return netCDF4.Dataset(path.resolve(), memory=image)
+        except ConfigError:
+            if not (was_locked := hdf5.await_writer(path, began)) and is_last:
+                raise
+            is_last = not was_locked

@@ -159,9 +159,13 @@ class FieldFiles:
             return self._flat(name, values)
         if is_needed and not self._site.namcouple.starts_from_zeros:
             lack = f"has no {name}" if path.exists() else "does not exist"
-            raise self._error(
-                f"its restart file, {path}, {lack}. To begin with zeros, set $NNOREST to T."
-            )
+            remedy = "To begin with zeros, set $NNOREST to T."
+            if name.startswith(self._window):  # That would zero its sum, but not its count.
+                remedy = (
+                    "Keep the entries in the order of the job that wrote it, or, to begin a new "
+                    f"window, remove its variables {self._window}*."
+                )
+            raise self._error(f"its restart file, {path}, {lack}. {remedy}")
         return np.zeros(self._team.size)
 
     def _input_plane(self, time: int, name: str, _: bool) -> Floats:
