@@ -315,3 +315,14 @@ def test_the_last_mean_stands_alone_only_where_the_run_ends(
     data = opened(monthly("time: mean"), tmp_path, run, until=until * DAY, between=between)
     with pytest.raises(ConfigError, match="the record after") if is_refused else nullcontext():
         data.require_from("out", 0)
+
+
+@pytest.mark.parametrize(
+    ("least", "valid"), [(np.int16(50), None), (np.int16(0), 8), (50, 0), (50.0, 0)]
+)
+def test_a_range_that_may_be_left_from_packing_masks_nothing_unasked(least, valid, tmp_path):
+    (path,) = saved([uniform([30, 60], [0, 1], attrs={"valid_min": least})], tmp_path)
+    with pytest.raises(ConfigError, match="short integers") if valid is None else nullcontext():
+        with open_file(path) as file:
+            field = StoredField(file, "x", FieldSpec(), GridCheck(grid_of(4)))
+        assert np.isfinite(field.read(0, np.arange(8))).sum() == valid

@@ -83,6 +83,13 @@ def is_out_of_range(stored: NDArray[Any], attribute: Attribute) -> Bools:
     return np.asarray((stored < low) | (stored > high))
 
 
+def has_range_of_packed(stored: NDArray[Any], attribute: Attribute) -> bool:
+    """Whether floats have a range in short integers, as xarray leaves when it unpacks them."""
+    kinds = [np.asarray(attribute(key)).dtype for key in _RANGE]
+    is_unpacked = stored.dtype.kind == "f" and attribute("scale_factor") is None
+    return is_unpacked and any(each.kind in "iu" and each.itemsize <= 2 for each in kinds)
+
+
 def _range(stored: NDArray[Any], attribute: Attribute) -> Floats:
     """The valid range of the stored values, infinite at an end that is not stated."""
     unknown = np.array([-np.inf, np.inf])

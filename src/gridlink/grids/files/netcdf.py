@@ -18,7 +18,13 @@ from numpy.typing import NDArray
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.files import classic, hdf5
-from gridlink.grids.files.missing import as_numbers, is_marked, is_out_of_range, with_its_sign
+from gridlink.grids.files.missing import (
+    as_numbers,
+    has_range_of_packed,
+    is_marked,
+    is_out_of_range,
+    with_its_sign,
+)
 from gridlink.grids.mapped import depend_on
 from gridlink.util.wording import suggestion
 
@@ -133,7 +139,14 @@ class File:
         stored = with_its_sign(self._read(name, at or {}, MAX_VALUES), attribute)
         missing = is_marked(stored, attribute)
         if valid_range:
-            missing = missing | is_out_of_range(stored, attribute)
+            is_out = is_out_of_range(stored, attribute)
+            if as_field and has_range_of_packed(stored, attribute) and (is_out & ~missing).any():
+                raise self.error(
+                    f'"{name}" has values outside its valid range, which is in short integers and '
+                    "so may be left from before they were unpacked. Remove valid_range, valid_min "
+                    "and valid_max, or if they are meant, give them as floats."
+                )
+            missing = missing | is_out
 
         scale, offset = self.number(name, "scale_factor", 1), self.number(name, "add_offset", 0)
         if (scale, offset) != (1, 0):
