@@ -4,9 +4,6 @@ import os
 import signal
 from itertools import product
 
-import pytest
-
-from gridlink import UsageError
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip
@@ -14,8 +11,7 @@ from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.launch.runs import free_seeds, start_machine
 from tests.launch.test_machines import frozen_while_the_run_ends
-from tests.runs.stories import GRID, check, exchange, model, pair, put
-from tests.runs.test_detaching import detached
+from tests.runs.stories import GRID, check, model, pair, put
 from tests.runs.test_recovering_together import ARCHIVE, TOGETHER
 
 _CHECKPOINTS_AND_WAITS = """
@@ -29,16 +25,6 @@ with gridlink.join(name := sys.argv[1], grid=gridlink.Grid.rectilinear([0, 1], [
     if name == "ocean":
         link.put("out", 10, {"x": [[2.0]]})
 """
-
-
-@open_bug("endings16/02")
-def test_a_close_detaches_a_rank_that_has_gone_on_after_a_failed_call(start_run):
-    run = start_run(pair(air={"detach_on_close": True}))
-    with run.join("ocean", grid=GRID) as ocean, run.join("air", grid=GRID) as air:
-        with pytest.raises(UsageError):
-            air.next_time("ice")
-        exchange(ocean, air, 0, 10)
-    promised(detached(run) == ["air"], "its steps are still kept")
 
 
 def test_a_job_outlives_all_its_brokers_though_one_component_had_finished(start_run):

@@ -221,3 +221,15 @@ def test_an_earlier_life_cannot_detach_its_rank(story):
 def test_the_key_is_refused_where_there_is_no_input(story):
     with pytest.raises(gridlink.ConfigError, match="no inputs to give up"):
         story(pair({"detach_on_close": True}))
+
+
+@pytest.mark.parametrize(
+    "gets, puts, detaches", [((0, 10), (0,), True), ((0,), (0,), False), ((0, 10), (), False)]
+)
+def test_the_key_detaches_a_rank_that_has_gone_on_after_a_failed_call(story, gets, puts, detaches):
+    run = story(pair(air={"detach_on_close": True, "puts": True}))
+    with run.link("ocean") as ocean, run.link("air") as air:
+        with pytest.raises(gridlink.UsageError):
+            air.next_time("ice")
+        put(ocean, 0, 10), read(air, *gets), put(air, *puts)
+    assert admin.browse(run.folder, 20).components["air"].detached == detaches
