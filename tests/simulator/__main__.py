@@ -10,7 +10,17 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from math import inf
 
-from tests.simulator import backlogs, between, months, nemesis, sickness, together, tracing, variety
+from tests.simulator import (
+    backlogs,
+    between,
+    leaving,
+    months,
+    nemesis,
+    sickness,
+    together,
+    tracing,
+    variety,
+)
 from tests.simulator.clock import Breach
 
 KINDS = {
@@ -23,6 +33,7 @@ KINDS = {
     "months": "checkpoints, windows and lags are months",
     "behind": "backlogs are copied slowly, behind the puts",
     "between": "the ocean puts seldom, and is read between its puts",
+    "leaving": "the models recover together, while a reader detaches and a guest reads",
 }
 MIX = [
     (),
@@ -50,6 +61,7 @@ def simulate(kinds, seed, trace=None):
     source = months if "months" in kinds else source
     source = backlogs if "behind" in kinds else source
     source = between if "between" in kinds else source
+    source = leaving if "leaving" in kinds else source
     return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 
 

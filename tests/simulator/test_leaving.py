@@ -1,0 +1,26 @@
+"""Detaches and guests across rewinds."""
+
+import pytest
+
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.wire.records import ComponentRecord
+from tests.simulator import leaving
+from tests.simulator.clock import Breach
+
+MISSING_RULES = {
+    "a reader may be behind the cut": (ClusterMetadata, "cut_for", lambda _, name, time: time),
+    "a rewind undoes a detach": (ComponentRecord, "undone_at", lambda *_: set()),
+}
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_every_read_of_the_last_history_is_made(seed):
+    leaving.simulate(seed)
+
+
+@pytest.mark.parametrize("rule", MISSING_RULES)
+def test_a_missing_rule_would_be_noticed(rule, monkeypatch):
+    monkeypatch.setattr(*MISSING_RULES[rule])
+    with pytest.raises(Breach):
+        for seed in range(200):
+            leaving.simulate(seed)
