@@ -21,7 +21,7 @@
 
 **What failed.** A second independent tester (a model) broke two of these. Lives can become equal across two runs, and the
 guest was then detached under its late rank again (`core8/01`). It now ends only if every rank is in its first life. One that
-has had a restart keeps `core6/06` for `lost`, since nothing tells its last close from the first of a second run. And the count of late
+has had a restart stays on record for `lost`, since nothing tells its last close from the first of a second run. And the count of late
 refusals was never reset, so a rank that polled on after `EndOfStream` came to block for hours (`core8/02`). Each has a test
 at the end of the same files.
 

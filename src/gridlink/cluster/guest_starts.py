@@ -24,14 +24,20 @@ class GuestStarts:
     ) -> None:
         self._view, self._records, self._brokers, self._registry = view, records, brokers, registry
         self._floors: dict[str, dict[str, tuple[int, int]]] = {}
-        """By coupling and shard: the first report of each."""
+        """By `guest_start` and shard: the first report of each."""
         self._asking: dict[str, list[tuple[int, Callable[[m.Message], None], int]]] = {}
         """By guest: the tick at which a request came, the way back, and its ticket."""
 
     def hear(self, wired: m.GuestsWired) -> None:
-        for key in wired.floors.keys() & self._view.couplings.keys():
-            self._floors.setdefault(key, {}).setdefault(wired.shard, wired.floors[key])
-            self._answer(self._view.couplings[key].consumer)
+        for start, floor in wired.floors.items():
+            if coupling := self._coupling(start):
+                self._floors.setdefault(start, {}).setdefault(wired.shard, floor)
+                self._answer(coupling.consumer)
+
+    def _coupling(self, start: str) -> Coupling | None:
+        """If that is still its latest."""
+        coupling = self._view.couplings.get(start.partition("/")[0])
+        return coupling if coupling and self._view.guest_start(coupling) == start else None
 
     def ask(self, broker: Broker, request: m.AwaitGuestStart) -> None:
         asking = self._asking.setdefault(request.component, [])
@@ -39,8 +45,7 @@ class GuestStarts:
         self._answer(request.component)
 
     def tick(self) -> None:
-        for key in self._floors.keys() - self._view.couplings.keys():
-            del self._floors[key]
+        self._floors = {key: each for key, each in self._floors.items() if self._coupling(key)}
         for guest in list(self._asking):
             self._answer(guest)
 
@@ -62,13 +67,13 @@ class GuestStarts:
 
     def _awaited(self, coupling: Coupling) -> list[str]:
         """A rank that has yet to join may do so on any shard. A new shard begins with the news."""
-        view, heard = self._view, self._floors.get(coupling.key, {})
+        view, heard = self._view, self._floors.get(self._view.guest_start(coupling), {})
         shards = view.components[coupling.producer].shards or view.placements
         unheard = (view.placements[shard] for shard in shards if shard not in heard)
         return [each.shard for each in unheard if each.complete and not each.lost]
 
     def _begin(self, coupling: Coupling) -> int:
-        reports = self._floors.get(coupling.key, {}).values()
+        reports = self._floors.get(self._view.guest_start(coupling), {}).values()
         if sum(count for count, _ in reports) < self._view.specs[coupling.producer].ranks:
             return coupling.first
         return min(floor for _, floor in reports)
