@@ -440,3 +440,12 @@ def test_a_climatology_goes_round_a_year_of_360_days(start_run):
         for day, end in enumerate(cftime.num2date(range(9), "days since 1850-12-26", "360_day")):
             a.put("out", 86400 * day, {"t": xr.DataArray(TRUTH).assign_coords(time=end)})
         assert a.next_time("out") == 9 * 86400
+
+
+@pytest.mark.parametrize("key", ["missing_value", "_FillValue"])
+def test_a_mark_in_double_precision_masks_values_in_single(start_run, key):
+    values = np.where(TRUTH < 7, 1e20, TRUTH).astype("f4")
+    run = run_of(start_run, '["t"]')
+    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+        a.put("out", 0, {"t": xr.DataArray(values, attrs={key: np.float64(1e20)})})
+        assert b.get("in", 0)["t"].mask.sum() == 7

@@ -326,3 +326,10 @@ def test_a_range_that_may_be_left_from_packing_masks_nothing_unasked(least, vali
         with open_file(path) as file:
             field = StoredField(file, "x", FieldSpec(), GridCheck(grid_of(4)))
         assert np.isfinite(field.read(0, np.arange(8))).sum() == valid
+
+
+@pytest.mark.parametrize("hour", [11.5, 10.5, 9, 12.5])
+def test_ncos_mean_of_a_days_snapshots_is_dated_just_before_noon(hour, tmp_path):
+    files = monthly("time: point time: mean", None, np.arange(4) + hour / 24)
+    with nullcontext() if 10 < hour < 12 else pytest.raises(ConfigError, match="--stamped"):
+        assert put(opened(files, tmp_path, rain("1d"), between="hold"), range(4)) == NUMBERS[:4]

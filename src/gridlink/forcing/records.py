@@ -19,6 +19,8 @@ Stamped = Literal["start", "middle", "end", "instant"]
 _DAY = 86400
 _ALIKE = 1.4
 """Steps within this ratio are of one frequency, as months are, or thirds of months."""
+_AMID_SNAPSHOTS = (41400, 37800)
+"""The mean times of a day's hourly and 3-hourly values. At 09:00, some days of rain end."""
 _FORECASTS = (3600, 3 * 3600, 6 * 3600, 12 * 3600, _DAY)
 """The spacings to which forecasts widen."""
 
@@ -243,6 +245,8 @@ def _is_in_the_middle(dates: Any, step: int) -> bool:
         return all((6, 29) <= (date.month, date.day) <= (7, 3) for date in dates)
     if months:
         return all(14 <= date.day <= 17 for date in dates)
+    if step == _DAY and all(clock(date) in _AMID_SNAPSHOTS for date in dates):
+        return True
     return all(2 * (clock(date) % min(step, _DAY)) == min(step, _DAY) for date in dates)
 
 

@@ -204,5 +204,8 @@ def _decoded(array: "xarray.DataArray") -> "xarray.DataArray":
             "has a scale_factor or an add_offset, but holds floats that may be unpacked already. "
             "If they are, remove those attributes, and if not, apply xarray.decode_cf."
         )
+    marks = array.attrs.keys() & {"_FillValue", "missing_value"} if array.dtype == "f4" else ()
+    doubles = [key for key in marks if np.asarray(array.attrs[key]).dtype == "f8"]
+    array = array.assign_attrs({key: np.float32(array.attrs[key]) for key in doubles})
     stored = xarray.Dataset({"field": array.variable})
     return xarray.decode_cf(stored, decode_times=False, decode_timedelta=False)["field"]
