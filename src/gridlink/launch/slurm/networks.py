@@ -7,6 +7,7 @@ node times a stream to each. A step of its own on the first node says what to di
 
 import os
 import secrets
+import signal
 import socket
 import subprocess
 import sys
@@ -21,9 +22,10 @@ import msgspec
 import psutil
 from msgspec import Struct
 
-from gridlink.errors import ConfigError, GridlinkError
+from gridlink.errors import ConfigError, GridlinkError, Timeout
 from gridlink.launch.slurm.job import Job
 
+_STEP_SECONDS = 120.0
 _DIAL_SECONDS = 3.0
 _STREAM_SECONDS = 0.15
 _CHUNK = 1 << 20
@@ -90,7 +92,7 @@ def survey(job: Job, switches: dict[str, str] | None = None) -> list[Network]:
 
 @contextmanager
 def _step(job: Job, nodes: list[str], *words: str) -> Iterator[Iterable[str]]:
-    """Its lines. At the end, its input is closed."""
+    """Its lines. At the end, its input is closed. srun itself would wait for a dead node."""
     with subprocess.Popen(
         job.service(nodes, len(nodes), __name__, *words),
         stdin=subprocess.PIPE,
@@ -99,8 +101,14 @@ def _step(job: Job, nodes: list[str], *words: str) -> Iterator[Iterable[str]]:
         text=True,
     ) as srun:
         assert srun.stdout
-        yield srun.stdout
-        srun.communicate()
+        (timer := threading.Timer(_STEP_SECONDS, srun.kill)).start()
+        try:
+            yield srun.stdout
+            srun.communicate()
+        finally:
+            timer.cancel()
+    if srun.returncode == -signal.SIGKILL:
+        raise Timeout(f"Not all of the job's nodes have answered in {_STEP_SECONDS:.0f} s.")
 
 
 def choose(networks: list[Network], interface: str = "") -> Network:
