@@ -11,7 +11,6 @@ import psutil
 import gridlink
 from tests.harness import PATIENCE, wait_until
 from tests.known_issues.verdict import open_bug, promised
-from tests.runs.mishaps import cut_power
 from tests.runs.stories import GRID, INDEX, Pending, exchange, model, pair, put, read
 from tests.runs.test_calls_that_are_broken_off import after_the_read_is_noted, striking
 
@@ -93,22 +92,6 @@ def test_a_get_in_which_a_rank_dies_with_its_broker_is_unread(story):
     run.kill_broker("b3"), air.kill()
     offered = run.link("air", broker="b1").next_time("ocean")
     promised(offered <= 30, f"the get of 30 never returned, and next_time is {offered}")
-
-
-@open_bug("core3/09")
-def test_a_rank_that_only_puts_holds_its_producer_even_if_no_digests_are_left(story):
-    ocean = {"checkpoint_every": 10, "replay": "keep-first"}
-    run = story(pair(ocean, ocean | {"puts": True, "checkpoint_every": 1000}), brokers=4)
-    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b1")
-    exchange(ocean, air, 0)
-    ocean.checkpoint(10)
-    cut_power(run, [ocean, air])
-    for file in run.dir.glob("data/*/*.digests"):
-        file.unlink()
-    ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b1")
-    put(air, *range(0, 200, 10))
-    done, _ = wait([Pending(put, ocean, *range(10, 200, 10))], PATIENCE)
-    promised(not done, "19 reads are unread, and max_behind is 4")
 
 
 def test_a_get_in_which_a_rank_is_frozen_and_replaced_is_unread(story):

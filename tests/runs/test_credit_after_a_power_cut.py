@@ -7,7 +7,7 @@ import pytest
 import gridlink
 from tests.harness import wait_until
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import Pending, exchange, model, put, read
+from tests.runs.stories import Pending, exchange, model, pair, put, read
 from tests.runs.test_digest_comes_first import assert_refused_until_excused
 
 
@@ -48,3 +48,20 @@ def test_a_second_power_cut_does_not_lower_the_bound_below_what_the_first_took(s
     ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b2")
     replay = Pending(put, ocean, *range(0, 210, 10))
     read(air, 200), read(air, 200, input="also"), replay.result()
+
+
+def test_a_rank_that_only_puts_holds_its_producer_even_if_no_digests_are_left(story):
+    ocean = {"checkpoint_every": 10, "replay": "keep-first"}
+    run = story(pair(ocean, ocean | {"puts": True, "checkpoint_every": 1000}), brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b1")
+    exchange(ocean, air, 0)
+    ocean.checkpoint(10)
+    cut_power(run, [ocean, air])
+    for file in run.dir.glob("data/*/*.digests"):
+        file.unlink()
+    ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b1")
+    put(air, *range(0, 200, 10))
+    held = Pending(put, ocean, *range(10, 60, 10))
+    wait_until(lambda: held.done() or any(c.kind == "behind" for c in run.status().causes))
+    assert not held.done()
+    read(air, 10), held.result()

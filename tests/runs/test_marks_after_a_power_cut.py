@@ -7,9 +7,10 @@ from tests.runs.mishaps import cut_power
 from tests.runs.stories import pair, put
 
 
-def after_a_power_cut(story, top="", **input):
+def after_a_power_cut(story, top="", replay=None, **input):
     air = {"command": "gridlink archive"} if top else {}
-    run = story(top + pair({"checkpoint_every": 20}, air, max_behind=4, **input), brokers=4)
+    ocean = {"checkpoint_every": 20} | ({"replay": replay} if replay else {})
+    run = story(top + pair(ocean, air, max_behind=4, **input), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     put(ocean, 0, 10), ocean.checkpoint(20), put(ocean, 20, 30)
     assert not any(air.get("ocean", t).repeated for t in range(0, 40, input.get("every", 10)))
@@ -18,8 +19,9 @@ def after_a_power_cut(story, top="", **input):
 
 
 @pytest.mark.parametrize("input", [{}, {"every": 5, "between": "hold"}], ids=["plain", "between"])
-def test_the_reads_that_come_again_are_marked_in_every_later_life(story, input):
-    run, every = after_a_power_cut(story, **input), input.get("every", 10)
+@pytest.mark.parametrize("replay", ["exact", "keep-first"])
+def test_the_reads_that_come_again_are_marked_in_every_later_life(story, input, replay):
+    run, every = after_a_power_cut(story, replay=replay, **input), input.get("every", 10)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     assert air.get("ocean", 0).repeated
     air.abort(), put(ocean, 20, 30)

@@ -4,9 +4,8 @@ import pytest
 
 from gridlink.broker.exchange.cursors import CursorReporter
 from gridlink.client.getting.read_cursor import ReadCursor
-from tests.known_issues.verdict import open_bug, promised
 from tests.simulator import faults
-from tests.simulator.clock import Breach, sleep
+from tests.simulator.clock import sleep
 from tests.simulator.scenario import INPUT
 from tests.simulator.scripting import AIR, after, expect, one_way, play, waiting_in_mpi
 
@@ -63,7 +62,6 @@ def test_without_the_receipt_the_read_comes_again_with_a_mark(away, monkeypatch)
     assert resumed(fault, away) == (3, True)
 
 
-@open_bug("two-reads-come-again-after-a-power-cut")
 def test_a_synced_shard_repeats_one_read_at_most_though_the_receipt_is_late(monkeypatch):
     monkeypatch.setattr(CursorReporter, "pass_receipts", lambda _: None)
 
@@ -74,8 +72,4 @@ def test_a_synced_shard_repeats_one_read_at_most_though_the_receipt_is_late(monk
         after(world, AIR, "get", 3)
         faults.power_cut(world, 1)
 
-    try:
-        play(one_way(run={"durability": "disk"}), story)
-    except Breach as breach:
-        promised(not str(breach).startswith("repeats"), breach)
-        raise
+    play(one_way(run={"durability": "disk"}), story)

@@ -95,6 +95,8 @@ class RankSession:
     logged_gets: dict[str, int] = field(default_factory=dict)
     """At far, by input: the time of the get that was its last entry. The cursor cannot say that
     the disks know of an offer, since a `ConfirmLife` makes one outside the log."""
+    synced_gets: dict[str, int] = field(default_factory=dict)
+    """Likewise, of the last `ConfirmLife` that was synced. A poll repeats it."""
     asked: dict[str, Asked] = field(default_factory=dict)
     delivered: dict[str, int] = field(default_factory=dict)
     """By input: the last read that was answered. The rank keeps an answer that comes late."""

@@ -232,7 +232,7 @@ class CursorReporter:
 
         A cursor that a power cut set back moves only with the input's next get. Until then it is
         taken to be where the rank's other calls are, or a put held for it could starve them. But
-        no read was made whose puts were not.
+        it is no further on than the rank may begin, and no read was made whose puts were not.
         """
         coupling, word, unread = self._coupling, self.word, {}
         self.final, self.some_returning = True, False
@@ -250,19 +250,26 @@ class CursorReporter:
             if (returning := (self._unreturned if present else self._died_in)(rank)) is not None:
                 known, self.final, self.some_returning = min(known, returning), False, True
             if cursor.reach == m.ANY and member.time is not None:
-                known = max(known, min(coupling.round_up(member.time), self._first_unmade(rank)))
+                most = min(max(cursor.known_start(), self._restart()), self._first_unmade(rank))
+                known = max(known, min(coupling.round_up(member.time), most))
             if rank not in self.watched or (self._is_synced and not made) or cursor.reach == m.ANY:
                 self.final = False
             unread[rank] = known
         return unread
 
     def bound_of_offers(self, rank: int) -> int:
-        """For `Delivery.unmade`. Under "keep-first", steps that are put anew are other steps."""
-        forgot = self.members[rank].cursors[self._coupling.name].forgot_offers
-        if not forgot or self._epoch.view.specs[self._coupling.producer].replay == "keep-first":
+        """For `Delivery.unmade`."""
+        if not self.members[rank].cursors[self._coupling.name].forgot_offers:
             return 0
         told = (time for shard, time in self.unmade.items() if self.needs.get(shard, {}).get(rank))
         return 0 if (bound := min(told, default=m.ANY)) == m.ANY else bound
+
+    def _restart(self) -> int:
+        """The first read that the consumer's checkpoint does not show to be made."""
+        coupling = self._coupling
+        if not coupling.checkpoint_every:
+            return 0
+        return coupling.unread_at(self._epoch.view.restart_time(coupling.consumer))
 
     def _first_unmade(self, rank: int) -> int:
         needed = (shard for shard, needs in self.needs.items() if needs.get(rank))
@@ -327,4 +334,4 @@ class CursorReporter:
             own = self.members[rank].cursors[self._coupling.name]
             own.offer(noted - own.every, watch.life)
             self._epoch.store.changes.touch(self._coupling.consumer, rank)
-        return self._with_words(rank).for_new_life(watch.logged if watch else None)
+        return self._with_words(rank).for_new_life(watch.logged if watch else None, self._restart())

@@ -8,6 +8,7 @@ from gridlink.broker.state.rank_state import RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.wire import carryover
 from gridlink.wire.body import Body
+from gridlink.wire.messages import ANY
 
 
 def registration_in(body: Body) -> Body:
@@ -50,6 +51,7 @@ class Carryover:
                 finished_early=position.finished_early.get(name, 0),
                 begun=NONE_BEGUN,
                 offered=position.offered.get(name, 0),
+                traced=position.offered.get(name, 0) * (ANY in position.cursors[name]),
             )
         for name, stream in member.streams.items():
             if kept := self._carried.streams.get(name):

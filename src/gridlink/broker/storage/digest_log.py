@@ -5,6 +5,8 @@ values for those steps must hear of it. So nobody sees a piece until both holder
 digest: see `replication/digest_gate.py`. A log that cannot be written is removed, as even a full
 disk allows, so that it does not pass for whole.
 
+The log also says which gets had begun: see `replication/get_gate.py`.
+
 A native writer makes every write. It is given each file full of zeros, since a sync that changes
 neither a file's size nor its extents needs no journal commit.
 """
@@ -13,6 +15,7 @@ import errno
 import logging
 import os
 import struct
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
@@ -23,7 +26,7 @@ from msgspec import Struct
 
 from gridlink.broker.disk import Disk
 from gridlink.broker.state.rank_state import DIGEST, OutputState
-from gridlink.broker.state.shard_state import LostPuts, ShardState, output_name
+from gridlink.broker.state.shard_state import Gets, LostPuts, ShardState, output_name
 from gridlink.config.times.periods import Interval, count_due, due_times
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
@@ -56,19 +59,22 @@ class _Runs(Struct, array_like=True):
     runs: list[tuple[str, int, Interval, bytes]]
     """An output's name, its first put here, its period, and the digests from there on."""
     epoch: int = 0
+    gets: Gets = {}
 
 
-class _Offered(TypedDict):
-    """A digest that was written before far had judged its put."""
+class _Offered(TypedDict, total=False):
+    """A digest that was written before far had judged its put, or else a get that has begun."""
 
     of: tuple[str, int, _Precedence]
     """The output's name, the history, and who put it."""
     put: tuple[int, bytes]
+    get: tuple[int, bytes]
 
 
 class Digests(Struct):
     whole: bool
     latest: dict[str, dict[int, tuple[_Precedence, bytes]]] = {}
+    gets: Gets = {}
 
     @property
     def puts(self) -> LostPuts:
@@ -80,7 +86,11 @@ class Digests(Struct):
         if time not in puts or puts[time][0] <= precedence:
             puts[time] = precedence, digest
 
+    def note_gets(self, gets: Gets) -> None:
+        self.gets |= {name: t for name, t in gets.items() if t > self.gets.get(name, -1)}
+
     def merge(self, other: "Digests") -> None:
+        self.note_gets(other.gets)
         for name, puts in other.latest.items():
             for time, each in puts.items():
                 self.note(name, time, *each)
@@ -101,6 +111,12 @@ class DigestLog:
         """The near holder hears of a put before its state has it."""
         self._offers: list[tuple[Output, tuple[int, int], m.Offer]] = []
         """Likewise, those of which it has heard from their ranks."""
+        self._gets: Gets = {}
+        """Those of this epoch."""
+        self._new_gets: Gets = {}
+        self._after_new_gets: list[Callable[[], object]] = []
+        self._after_gets: deque[tuple[int, Callable[[], object]]] = deque()
+        """What waits for gets that the writer has yet to be given, and for one of its entries."""
         self._replaying: set[Output] = set()
         """Those for which the file has lost steps' digests in place of their replay's."""
         self._file = self._first_entry = self._awaited = 0
@@ -124,6 +140,7 @@ class DigestLog:
                 sound = last if start == sound else sound
                 for entry in entries:
                     current = entry.epoch >= epoch if isinstance(entry, _Runs) else current
+                    found.note_gets(_gets_in(entry, generation, history))
                     for name, time, in_history, precedence, digest in _puts_in(entry):
                         if precedence[0] >= generation and in_history == history:
                             found.note(name, time, precedence, digest)
@@ -173,7 +190,43 @@ class DigestLog:
         if self._state is not None:
             self._offers.append((output, attachment, offer))
 
+    @property
+    def is_prompt(self) -> bool:
+        writer = self.writer
+        if writer is None or writer.error or not self._file:
+            return False
+        return not (began := writer.began) or self._env.now() - began < PATIENCE
+
+    def add_gets(self, gets: Gets, then: Callable[[], object] | None = None) -> None:
+        """Calls back in order, once they are on disk."""
+        for name, time in gets.items():
+            if then or time > self._gets.get(name, -1):
+                self.has_get(name, time)
+                self._new_gets[name] = self._gets[name]
+                self._timer.set()
+        if then:
+            self._after_new_gets.append(then)
+
+    def has_get(self, name: str, time: int) -> None:
+        """The next file needs it too."""
+        self._gets[name] = max(time, self._gets.get(name, time))
+
+    def let_gets_go(self) -> None:
+        """Call back at once, whatever the disk has."""
+        waiting = [then for _, then in self._after_gets] + self._after_new_gets
+        self._after_gets, self._after_new_gets = deque(), []
+        for then in waiting:
+            then()
+
+    def get_entry(self, name: str) -> bytes:
+        """As `entry`, for a get."""
+        state = self._state
+        assert state is not None
+        of = name, len(state.rewinds), (state.generation, state.epoch, 0, 0)
+        return msgspec.msgpack.encode({"of": of, "get": (0, b"")})[:-3]
+
     def seal(self) -> None:
+        self._gets, self._new_gets, self._after_gets, self._after_new_gets = {}, {}, deque(), []
         if self.writer:
             self._env.lines.dismiss(self.writer)
         self._state, self._changed, self._ahead, self._offers = None, set(), {}, []
@@ -206,7 +259,10 @@ class DigestLog:
             answer, self._after_this = self._after_this, None
             if answer:
                 answer(True)
-        if self._file and self._changed and not 0 < self._awaited <= writer.begun:
+        while self._after_gets and self._after_gets[0][0] <= writer.written:
+            self._after_gets.popleft()[1]()
+        has_news = self._changed or self._new_gets
+        if self._file and has_news and not 0 < self._awaited <= writer.begun:
             self._append(anew=False)
         if self._busy or self._resting:
             return
@@ -289,8 +345,13 @@ class DigestLog:
             lost = state.lost.get(name := output_name(*output), {})
             runs += [(name, t, 0, lost.get(t, d)) for t, d in self._ahead[output].items()]
         runs += [(n, t, 0, d) for n, puts in state.lost.items() if anew for t, d in puts.items()]
-        entry = _Runs(state.generation, len(state.rewinds), runs, state.epoch)
+        for name, time in state.begun_gets() if anew else ():
+            self.has_get(name, time)
+        gets, self._new_gets = self._gets if anew else self._new_gets, {}
+        entry = _Runs(state.generation, len(state.rewinds), runs, state.epoch, gets)
         self._awaited, self._changed = writer.add(msgspec.msgpack.encode(entry)), set()
+        self._after_gets += ((self._awaited, then) for then in self._after_new_gets)
+        self._after_new_gets = []
         self._after_this, self._after_next = self._after_next or self._after_this, None
 
     def _offered(self, output: Output, attachment: tuple[int, int], *put: int | bytes) -> bytes:
@@ -369,11 +430,21 @@ class DigestLog:
                     yield at, end + -end % self._disk.block, entries
 
 
+def _gets_in(entry: _Runs | _Offered, generation: int, history: int) -> Gets:
+    """Those of that history, from that generation on."""
+    if isinstance(entry, _Runs):
+        return entry.gets if entry.generation >= generation and entry.history == history else {}
+    name, in_history, precedence = entry["of"]
+    counts = "get" in entry and precedence[0] >= generation and in_history == history
+    return {name: entry["get"][0]} if counts else {}
+
+
 def _puts_in(entry: _Runs | _Offered) -> Iterator[tuple[str, int, int, _Precedence, bytes]]:
     """The name, time, history, precedence and digest of each."""
     if isinstance(entry, dict):
-        (name, history, precedence), (time, digest) = entry["of"], entry["put"]
-        yield name, time, history, precedence, digest
+        if "put" in entry:
+            (name, history, precedence), (time, digest) = entry["of"], entry["put"]
+            yield name, time, history, precedence, digest
         return
     stands = entry.generation, entry.epoch, m.ANY, m.ANY
     for name, first, period, digests in entry.runs:

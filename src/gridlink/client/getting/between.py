@@ -74,7 +74,8 @@ class ModelCursor(ReadCursor):
         if self.next is None and reached != m.ANY:
             unread = self.next_time()
             in_doubt = self._served.may_be_past_early and unread == self.early
-            if time > unread + self._every * in_doubt:
+            traced = self.coupling.round_up(self._served.traced_early + 1)
+            if time > max(unread + self._every * in_doubt, traced):
                 raise UsageError(f"it would skip the read at t={unread}, which is not made yet.")
         self.tell_receipt()
 

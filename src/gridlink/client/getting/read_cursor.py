@@ -46,6 +46,7 @@ class ReadCursor:
         self.early = joined.early.get(name, 0)
         """Earlier lives have made the `initial` file's reads before this."""
         self.may_be_past_early = name in joined.begun
+        self.traced_early = joined.traced_early.get(name, -1)
         made = self._unread if self._unread > first else self.early
         self.offered = max(made, joined.offered.get(name, 0))
         """Earlier lives may have got the reads before this."""
@@ -53,7 +54,7 @@ class ReadCursor:
         self.skipped_to = 0
         self._detached = name not in joined.inputs
         self._begin = guest_begin or 0
-        self._may_have_gaps = guest_begin is not None or joined.resumed or self._reach == m.ANY
+        self._may_have_gaps = guest_begin is not None or joined.resumed
         """Whether reads after `unread` may have been released."""
         self.is_initial = True
         """This life has made no read, or only those of the `initial` file."""
@@ -67,7 +68,7 @@ class ReadCursor:
         """Whether the holders cannot see that receipt, and have yet to be told of it."""
         self._taken_back: int | None = None
         session.on_attach.append(self._attached)
-        if first < self._unread <= self._reach < m.ANY:  # Far may not know yet.
+        if first < self._unread <= self._reach:  # Far may not know yet.
             self.tell(self._unread)
         if self._kept == self._unread < self._reach:  # The last life may have died in that get.
             self._taken_back = self._unread

@@ -1,0 +1,107 @@
+"""After a power cut, a rank may go on from where it stopped, and from nowhere later."""
+
+import shutil
+
+import pytest
+
+import gridlink
+from gridlink.broker.disk import FolderDisk
+from gridlink.broker.storage.digest_log import DigestLog
+from gridlink.client import admin
+from tests.harness import wait_until
+from tests.runs.mishaps import cut_power
+from tests.runs.stories import Pending, exchange, pair, put, read, table
+from tests.runs.test_digest_comes_first import EVERY_BROKER, begin, mend, spoil  # noqa: F401
+
+
+def assert_refused(air, *times):
+    for t in times:
+        with pytest.raises(gridlink.UsageError, match="would skip the read"):
+            air.get("ocean", t)
+
+
+def join(run):
+    return run.link("ocean", broker="b1"), run.link("air", broker="b2")
+
+
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+@pytest.mark.parametrize("made", [0, 1, 5])
+@pytest.mark.parametrize("every", [10, 2], ids=["plain", "between"])
+def test_a_first_get_cannot_skip_a_read_that_was_never_made(story, durability, made, every):
+    input = {} if every == 10 else {"every": every, "between": "hold"}
+    models = pair({"checkpoint_every": 80}, max_behind=9, **input)
+    run = story(table("storage", durability=durability) + models, brokers=4)
+    ocean, air = join(run)
+    put(ocean, *range(0, 80, 10)), ocean.checkpoint(80)
+    for t in range(0, unread := made * every, every):
+        air.get("ocean", t)
+    for _ in range(2):
+        cut_power(run, [ocean, air])
+        ocean, air = join(run.up())
+        assert_refused(air, 70, unread + every)
+    air.get("ocean", unread)
+
+
+def test_a_mark_gives_a_later_life_no_leave_to_skip(story):
+    run = story(pair({"checkpoint_every": 40}, max_behind=9), brokers=4)
+    ocean, air = join(run)
+    put(ocean, 0, 10, 20, 30), ocean.checkpoint(40), read(air, 0)
+    cut_power(run, [ocean, air])
+    _, air = join(run.up())
+    read(air, 0), air.close()
+    assert_refused(run.link("air", broker="b2"), 20, 30)
+
+
+def test_a_model_begins_no_later_than_its_checkpoint(story):
+    run = story(pair({"checkpoint_every": 60}, {"checkpoint_every": 30}, max_behind=9), brokers=4)
+    ocean, air = join(run)
+    put(ocean, *range(0, 60, 10)), ocean.checkpoint(60)
+    read(air, 0, 10, 20), air.checkpoint(30)
+    cut_power(run, [ocean, air])
+    _, air = join(run.up())
+    assert_refused(air, 40, 50)
+    with pytest.raises(gridlink.UsageError, match="has to come first"):
+        air.checkpoint(60)
+    read(air, 30)
+
+
+def test_a_rewind_does_not_take_the_reads_before_its_cut_for_made(story):
+    models = pair({"checkpoint_every": 30}, {"command": "gridlink archive"}, max_behind=9)
+    run = story(table("storage", recover="together") + models, brokers=4)
+    ocean, air = join(run)
+    put(ocean, 0, 10, 20), ocean.checkpoint(30), read(air, 0)
+    cut_power(run, [ocean, air])
+    assert admin.rewind(run.up().folder, None)[0] == 30
+    assert_refused(join(run)[1], 20)
+
+
+@pytest.mark.parametrize("lost", [0, 1], ids=["near", "far"])
+def test_either_holder_s_disk_knows_where_a_reader_stopped(story, lost):
+    run = story(pair({"checkpoint_every": 80}, max_behind=9), brokers=4)
+    ocean, air = join(run)
+    put(ocean, *range(0, 80, 10)), ocean.checkpoint(80), read(air, 0, 10, 20, 30)
+    folders = [run.folder.data_dir(name) for name in run.holders("air")]
+    log = DigestLog(None, FolderDisk(folders[1 - lost]).beside(".digests"), "b2")
+    wait_until(lambda: log.read(0, 0).gets.get("air 0 ocean") == 30)
+    cut_power(run, [ocean, air])
+    shutil.rmtree(folders[lost])
+    _, air = join(run.up())
+    assert_refused(air, 50), read(air, 40)
+
+
+def test_a_get_waits_for_a_disk_that_is_a_little_slow(begin):  # noqa: F811
+    run, ocean, air = begin()
+    put(ocean, 30, 40, 50), ocean.checkpoint(60)
+    spoil(run, "slow", *EVERY_BROKER)
+    read(air, 30, 40)
+    cut_power(run, [ocean, air]), mend(run)
+    read(join(run.up())[1], 50)
+
+
+@pytest.mark.parametrize("fault", ["stuck", "full", "broken"])
+def test_saved_steps_are_read_though_no_disk_can_note_the_gets(begin, fault):  # noqa: F811
+    run, ocean, air = begin()
+    put(ocean, 30, 40, 50)
+    spoil(run, fault, *EVERY_BROKER)
+    Pending(read, air, 30, 40, 50).result()
+    mend(run), exchange(ocean, air, 60)
