@@ -17,7 +17,10 @@ def test_an_input_that_is_not_read_holds_its_producer(story, call):
     run = story(model("ocean", puts=True) + model("ice", puts=True) + air, brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     exchange(ocean, air, *range(0, 60, 10))
-    cut_power(run, [ocean, air])
+    ice = run.link("ice")
+    for t in range(0, 300, 10) if call == "get" else ():
+        put(ice, t), read(air, t, input="ice")
+    cut_power(run, [ocean, ice, air])
     ocean, _, air = run.up().link("ocean", broker="b1"), run.link("ice"), run.link("air")
     with suppress(gridlink.Timeout):
         put(air, *range(0, 300, 10)) if call == "put" else air.get("ice", 300, timeout=1)
@@ -37,7 +40,7 @@ def test_a_second_power_cut_does_not_lower_the_bound_below_what_the_first_took(s
         exchange(ocean, air, t), read(air, t, input="also")
     cut_power(run, [ocean, air])
     if digests == "lost":
-        for file in run.dir.glob("data/*/*.digests"):
+        for file in run.dir.glob("data/*/b1.*.digests"):
             file.unlink()
         with pytest.raises(gridlink.ReplayMismatch):
             run.up().link("ocean", broker="b1")

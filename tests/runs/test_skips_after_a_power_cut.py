@@ -81,7 +81,7 @@ def test_either_holder_s_disk_knows_where_a_reader_stopped(story, lost):
     ocean, air = join(run)
     put(ocean, *range(0, 80, 10)), ocean.checkpoint(80), read(air, 0, 10, 20, 30)
     folders = [run.folder.data_dir(name) for name in run.holders("air")]
-    log = DigestLog(None, FolderDisk(folders[1 - lost]).beside(".digests"), "b2")
+    log = DigestLog(None, FolderDisk(folders[1 - lost], ".digests"), "b2")
     wait_until(lambda: log.read(0, 0).gets.get("air 0 ocean") == 30)
     cut_power(run, [ocean, air])
     shutil.rmtree(folders[lost])
