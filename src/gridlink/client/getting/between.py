@@ -67,7 +67,8 @@ class ModelCursor(ReadCursor):
     def check(self, time: int, deadline: float) -> None:
         """An earlier life may have died as a get returned. `served` checks what is still kept."""
         reached = max(self._served.made_before, self.early, self._session.restart_time)
-        if self.next is None and reached == self.coupling.first:
+        first = self.coupling.first
+        if self.next is None and reached == first and (time <= first or self.next_time() == first):
             return super().check(time, deadline)
         self.check_exists(time)
         self.check_next(time)
