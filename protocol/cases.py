@@ -214,6 +214,7 @@ CASES = [
     flaw("seats", "vote_at_once", "lacks a committed write"),
     flaw("seats", "learn_from_one", "lacks a committed write"),
     flaw("seats", "keep_old_disk", "lacks a committed write"),
+    flaw("seats", "disk_changes_seat", "lacks a committed write"),
     flaw("third", "all_start_at_once", "lacks a committed write"),
     flaw("third", "third_after_the_others_run", "lacks a committed write"),
     flaw("third", "third_is_erased", "leaves no quorum"),

@@ -199,10 +199,16 @@ def a_failover_forgets_the_note(real, cursor):
 
 
 @around(ReadCursor, "__init__")
-def a_new_life_s_word_vouches_for_old_reads(real, *arguments):
+def _tell_with_notes(real, *arguments):
     tell = ReadCursor.tell
     with patch.object(ReadCursor, "tell", lambda cursor, unread: tell(cursor, unread, True)):
         real(*arguments)
+
+
+def a_new_life_s_word_vouches_for_old_reads(monkeypatch):
+    """The trace of the lost get would let the next life begin past it too."""
+    _tell_with_notes(monkeypatch)
+    monkeypatch.setattr(Cursor, "trace", lambda *_: None)
 
 
 @around(Input, "_from_source")
@@ -245,7 +251,7 @@ def a_cursor_waits_for_the_next_call(real, connection, message, body=None):
 
 @around(NearHolder, "_when_safe")
 def cursors_are_answered_before_the_sync(real, near, entry, answer):
-    if isinstance(entry.write, m.Get | m.ReadDone):
+    if isinstance(entry.write, m.Get | m.ReadDone | m.ConfirmLife):
         answer()
         answer = int
     real(near, entry, answer)
