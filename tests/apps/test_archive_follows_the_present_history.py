@@ -294,3 +294,13 @@ def test_and_those_of_its_cuts(start_run, tmp_path):
     to_tape(out), rewind(restore(run, tmp_path), "2d")
     daily_job(run, range(2, 31), *options, value=31).result()
     assert means(out / "monthly") == pytest.approx([15 + 29])
+
+
+def test_copies_of_totals_do_not_pile_up_once_a_model_has_ended_the_cuts(start_run, tmp_path):
+    ice = OCEAN[OCEAN.index("[components") :].replace("ocean", "ice")
+    run = start_run(MEANS + ice)
+    with run.join("ice", grid=NORTHERN) as link:
+        put_daily(link, range(3))
+    daily_job(run, range(40), "--monthly", "--out", out := tmp_path / "out").result()
+    assert means(out / "monthly") == [15]
+    assert all(0 < len([*folder.rglob("*.cut")]) < 15 for folder in (out, run.dir))

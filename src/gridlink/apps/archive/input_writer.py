@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from itertools import chain
 from pathlib import Path
 
@@ -28,7 +28,7 @@ from gridlink.apps.archive.sourceless import Shares, has_no_source, without_sour
 from gridlink.apps.archive.target import Target
 from gridlink.dates import month_around
 from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
-from gridlink.spec import cut_period, due_times, version_at
+from gridlink.spec import PENDING, cut_period, due_times, next_due, version_at
 from gridlink.util.durable import make_folder, write_whole
 
 log = logging.getLogger(__name__)
@@ -107,7 +107,7 @@ class InputWriter:
         drafts.note_published(t)
         if place.monthly:
             with suppress(Timeout, RunStopped):
-                ends_at_cuts = cache(self._ends_at_cuts)
+                ends_at_cuts = cache(partial(self._ends_at_cuts, t))
                 for folder in place.totals:
                     drop_copies(place.run, folder, ends_at_cuts)
 
@@ -282,17 +282,29 @@ class InputWriter:
                 for month in chain.from_iterable(self._months.values()):
                     month.keep()
 
-    def _ends_at_cuts(self) -> list[int]:
+    def _ends_at_cuts(self, t: int) -> list[int]:
         """An edit may bring back the cut before the oldest, or one that a component skipped."""
         place, coupling = self._place, self._coupling
         if (period := cut_period(place.run)) and (cuts := place.handle.cuts(place.run.lost)):
-            cuts += due_times(period, cuts[0] - period, cuts[-1])
+            last = cuts[-1]
+            if t > (pending := next_due(period, last) + PENDING * period) and self._cuts_are_held():
+                cuts += [*due_times(period, last, pending), t]
+            cuts += due_times(period, cuts[0] - period, last)
             reads = *map(coupling.first_after, cuts), *map(coupling.first_forgotten, cuts)
             if any(part.input.first_read for part in coupling.each_part()):  # With any lag before.
                 reads += tuple(coupling.round_up(cut + lag) for cut in cuts for lag in (0, 1))
                 reads += tuple(map(coupling.first_abandoned, cuts))
             return [place.bounds(t)[0] for t in reads]
         return []
+
+    def _cuts_are_held(self) -> bool:
+        """By a model that has closed. The copies past the last cut would then grow without end."""
+        ranks, components = self._place.handle.status().ranks, self._place.run.components
+        return any(
+            {rank.state for rank in ranks if rank.component == name} == {"closed"}
+            for name, spec in components.items()
+            if spec.checkpoint_every
+        )
 
     def _is_exact_repeat(self, frame: Frame) -> bool:
         """After a power cut, a producer under `keep-first` may have put other values."""
