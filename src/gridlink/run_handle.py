@@ -25,6 +25,7 @@ from gridlink.client.link import Link
 from gridlink.client.presence import fence_for
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
+from gridlink.config.coupling import couplings
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools
@@ -296,6 +297,12 @@ class RunHandle:
     def detach(self, consumer: str, timeout: float = 10) -> None:
         """Ends its reads, so that it no longer holds up its producers."""
         admin.detach(self._folder, consumer, timeout)
+
+    def forgo_reads(self, link: Link, input: str, until: int) -> None:
+        """Before the link closes. Its reads before that time count as made, though not yet put."""
+        served = couplings(link.run.components)
+        for cursor in link._inputs[input].cursors:
+            cursor.skip_to(served[cursor.coupling.key].first_at(until))
 
     def declare_timeless(self, component: str) -> None:
         """Says that it keeps no state, so that the run may be rewound without its checkpoints."""

@@ -1,15 +1,19 @@
 """A stand-in takes over from a model at any stop, makes all of a job's calls, and hands back."""
 
+from functools import cache
+
 import numpy as np
 import pytest
 
 from gridlink import ConfigError, Grid, RunHandle
 from gridlink.apps.stand_in import stand_in
 from gridlink.forcing import Forcing, ForcingData
+from tests.apps.test_archive_histories import rewind
 from tests.bindings.forced import DAY, run_file, saved
 from tests.bindings.netcdf_files import grid_of
 from tests.bindings.test_forcing_times import uniform
 from tests.harness import gridlink_command
+from tests.runs.test_edits import edit
 
 ONES, GRID = {"x": np.ones((2, 4))}, grid_of(4)
 BOTH_WAYS = """
@@ -110,3 +114,42 @@ def test_it_follows_a_model_whose_grid_was_made_in_code(start_run, tmp_path, are
     shifted = Grid.rectilinear(GRID.lon, GRID.lat, centres=([40, 130, 220, 310], [-45, 45]))
     with pytest.raises(ConfigError):
         run.join("files", grid=shifted, cells=np.arange(8))
+
+
+@pytest.mark.parametrize("gap", ["nothing", "a stop", "an edit"])
+@pytest.mark.parametrize(
+    "keys",
+    ["", ', every = "12h", reduce = "mean"', ', every = "3h", between = "hold"'],
+    ids=["instant", "mean", "between"],
+)
+def test_a_partners_next_segment_is_not_held_up_by_a_finished_stand_in(
+    start_run, tmp_path, keys, gap
+):
+    text = 'timeouts.lost = "20s"' + BOTH_WAYS.replace("max_behind = 20", f"max_behind = 5{keys}")
+    put_days(run := start_run(text), 0)
+    stand_in_for(run, tmp_path, [0, 1, 2, 3])
+    successor = cache(lambda: run.join("files", grid=GRID, cells=np.arange(8)))
+    if gap == "a stop":
+        run.down(), run.up()
+    elif gap == "an edit":  # Then all must join before a put.
+        run.down(), edit(run, text + 'outputs.more = { every = "6h", fields = ["x"] }').up()
+        successor()
+    put_days(run, 1, 4)
+    with successor() as link:
+        assert link.next_time("back") == 4 * DAY
+        assert link.get("back", 4 * DAY)["x"].tolist() == [1] * 8
+
+
+def test_a_rewind_gives_back_the_reads_that_it_did_not_wait_for(start_run, tmp_path):
+    def job(begin, end, value):
+        with run.join("model", grid=GRID) as model:
+            for t in range(begin * DAY, end * DAY, DAY // 4):
+                if model.checkpoint_due(t):
+                    model.checkpoint(t)
+                model.put("out", t, {"x": value * ONES["x"]})
+
+    run = start_run(BOTH_WAYS + 'checkpoint_every = "1d"')
+    job(0, 2, 1), stand_in_for(run, tmp_path, [0, 1, 2, 3]), run.down()
+    rewind(run, "1d"), run.up(), job(1, 3, 2)
+    with run.join("files", grid=GRID, cells=np.arange(8)) as link:
+        assert {link.get("back", t)["x"].mean() for t in range(DAY, 3 * DAY, DAY // 4)} == {2}

@@ -5,7 +5,6 @@ import xarray
 
 from gridlink import Grid, GridlinkError, UsageError
 from gridlink.config.spec import FieldSpec
-from tests.bindings import test_stand_in_in_a_chain as chain
 from tests.bindings.forced import DAY, run_file
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_arrays_as_meant import run_of
@@ -67,14 +66,3 @@ def test_a_reduced_grid_may_have_a_rank_whose_rows_line_up(start_run):
     found = outcome(exchange)
     assert not isinstance(found, GridlinkError) or "parallels=True" in str(found)
     promised(not isinstance(found, GridlinkError), found)
-
-
-@open_bug("clients20/11")
-def test_a_partners_next_segment_is_not_held_up_by_a_finished_stand_in(
-    start_run, tmp_path, monkeypatch
-):
-    monkeypatch.setenv("GRIDLINK_RANK", "0")
-    text = chain.BOTH_WAYS.replace("max_behind = 20", "max_behind = 5")
-    chain.put_days(run := start_run(f'run.end = "4d"\ntimeouts.lost = "5s"\n{text}'), 0)
-    chain.stand_in_for(run, tmp_path, [0, 1, 2, 3])
-    promised((found := outcome(chain.put_days, run, 1, 3)) is None, found)
