@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -211,3 +212,28 @@ def test_a_revocation_that_was_cut_short_still_takes_away_an_open_file(tmp_path)
         opened_fence(tmp_path, life=2)
         file.write("late")
     assert not (tmp_path / "frames").read_text()
+
+
+@pytest.mark.parametrize("at_once", [True, False], ids=["side by side", "with the files on tape"])
+def test_twins_with_one_run_id_do_not_mix_an_archive(start_run, tmp_path, at_once):
+    def waiting_archiver():
+        rank, ocean = start_archiver(run.up(), *options), run.join("ocean", grid=NORTHERN)
+        wait_until(lambda: not rank.alive or any("get" in r.call for r in run.status().ranks))
+        return rank, ocean
+
+    run, options = start_run(MEANS, up=False), ("--out", out := tmp_path / "out")
+    daily_job(run, [0, 1], *options).result()
+    twin = copy_of(start_run, run, MEANS)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        (tmp_path / "far/away").mkdir(parents=True)
+        for each, home in (twin, Path(place, "twin")), (run, tmp_path / "far/away/original"):
+            each.dir = shutil.move(each.dir, home)
+            each.folder = type(run.folder)(home)
+        early = at_once and waiting_archiver()
+        daily_job(twin, [2, 3], *options, value=100).result()
+        at_once or to_tape(out)
+        rank, ocean = early or waiting_archiver()
+        with ocean:
+            put_daily(ocean, [2])
+    assert rank.wait() == 1 and "from another run" in rank.output
+    assert means(out) == [0, 1, 102, 103] * at_once

@@ -263,7 +263,7 @@ class Place:
         if self._writers.is_abandoned():  # Ranks of the next history have begun elsewhere.
             log.warning("The run was rewound, and this rank is of the history that it left.")
             raise RunStopped(f"{REWOUND}{min(self._writers.unheeded(), default=0)}.")
-        if self._writers.is_refused(self._writers.run):
+        if self._writers.is_refused(self._writers.run) or self._signatures.show_a_twins_reads():
             raise self._another_runs()
 
     def check_run_folder(self) -> None:

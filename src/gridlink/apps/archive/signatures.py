@@ -42,6 +42,17 @@ class Signatures:
             for life, crossing, _ in (file.name.split(".") for file in self._work.glob("*.life"))
         )
 
+    def show_a_twins_reads(self) -> bool:
+        """Whether a twin is known to have written reads that this folder's history lacks."""
+        if self._in_run_folder or not self._life or self._handle.removed:
+            return False
+        path, place, own = self._handle.path, self._handle.folder_id, self._handle.crossing
+        signed = ((file, file.name.split(".")) for file in self._work.glob("*.life"))
+        return any(
+            crossing != own and lives.is_abandoned(path, place, life) and file.read_bytes()
+            for file, (life, crossing, _) in signed
+        )
+
     def may_be_anothers(self) -> bool:
         """A twin or a restored backup may have chosen another `--out` to spare these very files."""
         crossings = {file.name.split(".")[1] for file in self._work.glob("*.life")}
