@@ -19,7 +19,8 @@ masked. That also refuses POP's grid without its corners, next to its row of lon
 first to find the length. In about 12,000 files with changed bytes, under limits of 3 GiB and 10 s, two
 made HDF5 loop for ever while opening: both had a wrong length in a global heap. Opening in a child
 process would catch every such fault, but costs each rank about 0.2 s of imports and starts processes
-under MPI. The heaps in the first and last 4 MiB are walked instead. Other faults inside HDF5 remain
+under MPI. The heaps in the first and last 4 MiB are walked instead, and
+[the rest if the opening is slow](bugs/grid-files-a-heap-deep-in-a-file.md). Other faults inside HDF5 remain
 possible.
 
 **Streamed files.** The format lets a writer leave the number of records open, but the netCDF library

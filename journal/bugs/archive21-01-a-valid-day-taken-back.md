@@ -10,12 +10,17 @@ day were in `rewound/`.
 
 **Cause.** 0.6.0 did not note whether a file holds the put at its end, and the fix assumed that it does.
 
-**Fix.** The input is looked up in the run files that the folder keeps from before its edits. **Still open:** no run
-file has a guest's input, so a file of a guest of 0.6.0 that ends at the cut moves too. Its files and entries are alike
-for a lag of 0 and of one put, and with the first, keeping the file would keep an abandoned value.
-tests/known_issues/test_archives_and_viewers.py shows it.
+**Fix.** The input is looked up in the run files that the folder keeps from before its edits. No run file has a guest's input, and its files and entries
+are alike for a lag of 0 and of one put. It was first thought that nothing tells the two apart. But the work folder is named by a hash of
+the input and its grid. So the input is made again from what a file shows, with a lag of one put, and the hash confirms or denies it.
+That was also tried on an archive of the true 0.6.0.
+
+**Still open** if the guest's grid cannot be made again: a Zarr store on a `--region` or a grid file, or a grid whose file had more
+than the archive shows. The file then moves, since with a lag of 0 it would hold an abandoned value.
+tests/known_issues/test_archives_of_0_6_0.py shows it.
 
 **Cost.** None.
 
-**Test.** `test_a_removed_input_that_0_6_0_wrote_loses_just_its_abandoned_days` in
-tests/apps/test_archive_follows_the_present_history.py.
+**Tests.** `test_a_removed_input_that_0_6_0_wrote_loses_just_its_abandoned_days` in
+tests/apps/test_archive_follows_the_present_history.py, and `test_a_guest_of_0_6_0_loses_just_its_abandoned_days` in
+tests/apps/test_archive_that_nobody_goes_on_with.py.

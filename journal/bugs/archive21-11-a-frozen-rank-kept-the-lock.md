@@ -8,11 +8,11 @@
 
 **Cause.** The lock belonged to a history, not to a life.
 
-**Fix.** Ranks take turns by locks inside their passes, so a turn ends when the pass is revoked. **Still open** for the
-files of a removed input, which a rank takes back before it has joined or has a pass. Killing the frozen process frees
-the lock. No fix was tried for that. tests/known_issues/test_archives_and_viewers.py shows it.
+**Fix.** Ranks take turns by locks inside their passes, so a turn ends when the pass is revoked. The files of a removed input are
+taken back before a rank has joined, when nobody can be said to replace it. It does so as a visitor, with a pass that is revoked if it keeps
+another waiting for 10 s. Safety rests on the pass, not on that time: a visitor that was only slow looks again, and the patience doubles.
 
 **Cost.** None in a usual job.
 
-**Test.** `test_one_that_freezes_as_it_takes_files_back_holds_up_no_successor` in
+**Tests.** `test_one_that_freezes_as_it_takes_files_back_holds_up_no_successor`, and the two after it, in
 tests/apps/test_archive_fences_replaced_ranks.py.

@@ -20,6 +20,5 @@ that has joined again.
 **What failed.** Two simpler rules were dropped on paper. Closing first and then watching would leave a gap, since nothing
 is kept for a guest that has left. Staying in a run with no supervisor would hang a script that gives `down` after the archiver.
 
-**Open.** A rewind by hand, or in the next job, finds no guest. The days are then taken back only when an archiver next
-opens the folder. `test_a_guest_archiver_that_has_finished_keeps_no_abandoned_day`, in
-`tests/known_issues/test_after_the_last_cut.py`, shows that.
+**Once the guest has gone,** `gridlink rewind`, or the job that rewinds, takes its days back (archive/09). The tests are in
+`tests/apps/test_archive_that_nobody_goes_on_with.py`.

@@ -55,3 +55,9 @@ doubted, and both refusals apply to those. A crashed run that was truly moved pa
 
 Forgetting the lives would have been shorter. But they also sign half-written days, which such a run would then have taken for another
 history's, with their reads long released. The tests are in `tests/known_issues/test_recordings.py`.
+
+## With the files on tape
+
+A twin was only looked for if the archive had a file from the next read on. Once the twin's files had been moved away, the other wrote the same
+days anew. Now a rank refuses the folder whenever a life of another crossing, which its own folder lacks, has noted reads there
+(`test_twins_with_one_run_id_do_not_mix_an_archive`). That costs a listing of the work folder for each check, if `--out` is outside the run's folder.

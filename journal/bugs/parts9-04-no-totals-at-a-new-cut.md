@@ -19,6 +19,17 @@ totals are replaced, so it writes no more bytes. The month has the bits of a run
 
 **Left.** No copy exists of a time that the archiver passed under 0.5.0, or while the run had no checkpoints, as it may with a stand-in's output.
 Keeping copies in every run without checkpoints was not thought worth that room. Such a month is now counted from its files, each checked against
-the digest of its read (archive/07). It is still **open** if those files were moved or changed too: tests/known_issues/test_archives_and_viewers.py.
+the digest of its read (archive/07). That failed if the files had gone to tape.
 
-**Tests.** `tests/apps/test_archive_recounts_a_month.py`.
+**Second fix.** The usual way to such a time is a restored backup, with an `--out` outside the run's folder. No archive can know which
+times have backups, so the run's folder now keeps the same totals and copies, and each backup has its own. They are written through the
+fence, and heed the run's rewinds by a note of their own. Keeping a copy in the archive at each job's end was rejected: it grows with the
+chain, and misses killed jobs and live backups.
+
+**Its cost.** With `--monthly` and an outside `--out`, each read's totals are written and synced twice, and take their room twice. It was not timed.
+
+**Still open** where neither totals nor files exist, as in a backup by 0.6.0: there is nothing to count.
+tests/known_issues/test_archives_of_0_6_0.py shows it.
+
+**Tests.** `tests/apps/test_archive_recounts_a_month.py`, and `test_a_backup_has_its_months_totals_though_the_files_are_gone` in
+tests/apps/test_archive_follows_the_present_history.py.

@@ -9,6 +9,9 @@ restarts. That is no bug: the manual says that they are kept in memory.
 
 **Cause.** `Site.present` begins an empty history whenever the catalogue differs at all.
 
-**It is open.** No fix was tried.
+**Fix.** A new catalogue takes over the pictures and alarms of each field that is listed alike in both, on the same map.
 
-**Test.** `test_snapshots_stay_when_the_next_job_drops_another_field`, in tests/known_issues/test_what_the_viewer_shows.py.
+**Cost.** None.
+
+**Test.** `test_snapshots_stay_when_the_next_job_changes_other_fields`, in Chromium, in
+tests/apps/test_viewer_across_jobs_and_pauses.py.

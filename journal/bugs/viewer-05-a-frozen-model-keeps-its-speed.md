@@ -8,6 +8,9 @@
 
 **Cause.** A rank that is attached and in no call is `running`, and its speed is the last that it sent.
 
-**It is open.** No fix was tried.
+**Fix.** The status says whether a rank is `suspended`. The card then counts it so, and has no speed.
 
-**Test.** `test_the_card_of_a_model_that_is_known_to_be_frozen_does_not_keep_its_speed`, in tests/known_issues/test_what_the_viewer_shows.py.
+**Cost.** None.
+
+**Test.** `test_the_card_of_a_model_that_is_known_to_be_frozen_does_not_keep_its_speed`, in Chromium, in
+tests/apps/test_viewer_across_jobs_and_pauses.py.

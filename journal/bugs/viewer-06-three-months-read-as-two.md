@@ -8,6 +8,9 @@
 
 **Cause.** `snapshot_of` names the first and last put, and does not say how many there are.
 
-**It is open.** No fix was tried.
+**Fix.** The label is now "mean of the 3 puts from … through …". The count is left out for a merge, or after an edit of the period.
 
-**Test.** `test_a_mean_of_three_monthly_puts_is_not_labelled_as_two_months`, in tests/known_issues/test_what_the_viewer_shows.py.
+**Cost.** None.
+
+**Test.** `test_a_mean_of_three_monthly_puts_says_so`, in Chromium, in
+tests/apps/test_viewer_across_jobs_and_pauses.py.

@@ -3,9 +3,10 @@
 import shutil
 
 from tests.apps.test_archive_drafts_of_other_histories import restore
-from tests.apps.test_archive_files_moved_away import MEANS
-from tests.apps.test_archive_follows_the_present_history import back_up
-from tests.apps.test_archive_histories import daily_job, means
+from tests.apps.test_archive_files_moved_away import MEANS, to_tape
+from tests.apps.test_archive_follows_the_present_history import OCEAN, back_up
+from tests.apps.test_archive_histories import daily_job, means, rewind
+from tests.apps.test_archive_that_nobody_goes_on_with import days, guest_job
 from tests.known_issues.verdict import open_bug, promised
 
 
@@ -21,3 +22,29 @@ def test_a_return_to_a_newer_backup_keeps_no_day_of_a_trial_by_0_6_0(start_run, 
     (tmp_path / "newer").rename(tmp_path / "backup")
     rank = daily_job(restore(run, tmp_path), [4], *options)
     promised(rank.wait() or not {102, 103} & {*means(out)}, means(out))
+
+
+@open_bug("archive-09-files-of-a-renamed-input")
+def test_a_rewind_reaches_an_outside_folder_that_only_0_6_0_wrote(start_run, tmp_path):
+    daily_job(run := start_run(MEANS, up=False), range(4), "--out", tmp_path / "old").result()
+    shutil.rmtree(run.dir / "archive-folders"), rewind(run, "2d")
+    daily_job(run, [2], "--out", tmp_path / "new").result()
+    promised((left := means(tmp_path / "old")) == [0, 1], left)
+
+
+@open_bug("parts9-04-no-totals-at-a-new-cut")
+def test_a_backup_by_0_6_0_gets_its_month_though_the_files_are_gone(start_run, tmp_path):
+    run, options = start_run(MEANS, up=False), ("--monthly", "--out", out := tmp_path / "out")
+    daily_job(run, range(3), *options).result()
+    shutil.rmtree(run.dir / "archive-folders"), back_up(run, tmp_path)
+    daily_job(run, range(3, 25), *options).result(), to_tape(out)
+    said = daily_job(restore(run, tmp_path), range(3, 31), *options, value=100).result()
+    promised(means(out / "monthly"), said)
+
+
+@open_bug("archive21-01-a-valid-day-taken-back")
+def test_a_rewind_leaves_the_last_valid_day_in_a_regional_store_of_a_guest_of_0_6_0(start_run):
+    options = "--lag", "1d", "--format", "zarr", "--region", "0,90,-80,80"
+    guest_job(run := start_run(OCEAN, up=False), range(4), *options)
+    (run.dir / "archive/.gridlink/ocean_surface.writers/ends").unlink(), rewind(run, "2d")
+    promised((left := days(run.dir / "archive", "ocean_surface")) == [0, 1], left)
