@@ -304,3 +304,26 @@ def test_copies_of_totals_do_not_pile_up_once_a_model_has_ended_the_cuts(start_r
     daily_job(run, range(40), "--monthly", "--out", out := tmp_path / "out").result()
     assert means(out / "monthly") == [15]
     assert all(0 < len([*folder.rglob("*.cut")]) < 15 for folder in (out, run.dir))
+
+
+@pytest.mark.parametrize("cause", ["backup", "power cut"])
+def test_days_that_are_made_again_without_monthly_leave_no_old_totals(start_run, tmp_path, cause):
+    run, options = start_run(MEANS, up=False), ("--out", out := tmp_path / "out")
+    daily_job(run, range(3), "--monthly", *options).result(), back_up(run, tmp_path)
+    daily_job(run, [3, 4], "--monthly", *options, value=100).result()
+    if cause == "power cut":
+        shutil.copytree(run.dir / "lives", tmp_path / "backup/lives", dirs_exist_ok=True)
+    daily_job(restore(run, tmp_path), [3, 4], *options).result()
+    daily_job(run, range(5, 31), "--monthly", *options).result()
+    assert means(out / "monthly") == [15]
+
+
+@pytest.mark.parametrize("is_noted", [True, False], ids=["", "as 0.6.0 left it"])
+def test_a_backups_later_files_go_though_its_next_job_has_no_read(start_run, tmp_path, is_noted):
+    run, options = start_run(MEANS, up=False), ("--monthly", "--out", out := tmp_path / "out")
+    daily_job(run, range(3), *options).result(), back_up(run, tmp_path)
+    daily_job(run, range(3, 32), *options).result()
+    for signature in () if is_noted else out.glob(".gridlink/*/*.life"):
+        signature.write_text("")
+    daily_job(restore(run, tmp_path), [], *options).result()
+    assert (means(out), means(out / "monthly")) == ([0, 1, 2], [])

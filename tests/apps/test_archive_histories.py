@@ -103,7 +103,7 @@ def test_a_restored_backup_takes_back_the_later_files(start_run, tmp_path, value
     rank = daily_job(run, range(2, 4), *options, value=value)
     rank.result()
     assert means(tmp_path / "out") == [0, 1, value + 2, value + 3]
-    assert {*means(tmp_path / "out/rewound")} == ({2, 3, 4} if value else {3, 4})
+    assert {*means(tmp_path / "out/rewound")} == {2, 3, 4}
 
 
 def test_a_rewind_leaves_alone_an_input_whose_name_extends_anothers(start_run):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from gridlink import Frame, Grid, Link
 from gridlink.apps.archive.compression import Compressor
-from gridlink.apps.archive.digests import Digests
+from gridlink.apps.archive.digests import Digests, digested_bands
 from gridlink.apps.archive.drafts import Extents
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.months import (
@@ -45,7 +45,7 @@ class InputWriter:
         """The rank has joined with that `grid`."""
         self._place, self._link, self._grid, self.shares = place, link, grid, shares
         self._coupling, self._drafts = place.coupling, place.drafts
-        self._is_guest = place.is_guest
+        self._is_guest, self._was_monthly = place.is_guest, bool(digested_bands(place.work))
         self._compressor = Compressor()
         self._versions: dict[int | None, tuple[Target, Layout]] = {}
         self._fitters: dict[tuple[Layout, range], Callable[[Frame], Frame]] = {}
@@ -199,6 +199,8 @@ class InputWriter:
         place.meaning.follow(t)
         place.meaning.keep()
         if not place.monthly:
+            if self._was_monthly:  # A later job may count this read from its file.
+                self._note_digests(t, band, extents)
             return [(band, extents)], []
         self._uncount(t, band, extents, is_same or self._counted.get(band) == t)
         self._counted[band] = t
@@ -234,8 +236,12 @@ class InputWriter:
         for cells, content in spares.items():
             self._months.pop(band, None)
             write_whole(place.work / f"{cells.start}-{cells.stop}.totals", content)
-        Digests(place.work, band, "quantities").note(number, place.quantities(t))
-        digests.note(number, extents)
+        self._note_digests(t, band, extents)
+
+    def _note_digests(self, t: int, band: range, extents: Extents) -> None:
+        place = self._place
+        Digests(place.work, band, "quantities").note(place.number(t), place.quantities(t))
+        Digests(place.work, band).note(place.number(t), extents)
 
     def _spares(self, end: int, band: range) -> dict[range, bytes]:
         spare = self._place.spare

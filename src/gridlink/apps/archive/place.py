@@ -150,6 +150,8 @@ class Place:
             lock = exclusively(writers.lock, shared=True) if is_needed else nullcontext()
             with lock, self._fence.turn():
                 self._leave_abandoned(unread)
+        if self.cells and not self.monthly:  # No read will be compared with what totals have.
+            take_back(self.work, self.bounds(unread)[0], self.cells)
 
     def _open_spare(self, spare: Path) -> None:
         """Totals that are not kept up could later pass for another history's."""
@@ -181,6 +183,10 @@ class Place:
         # A component that makes all those reads again keeps their totals for as long as they agree.
         if firsts := firsts + [first for first in known if self.is_guest or first < unread]:
             self._take_back(min(firsts))
+        # Of several ranks, another may be past this one's next read, and never write it again.
+        is_alone = len(self.cells) == self.target.grid.size
+        if firsts := known + [unread] * (is_alone and None in abandoned.values()):
+            self._take_back_files(min(firsts))
         self._signatures.forget([*abandoned])
 
     def _first_in_doubt(self, unread: int, is_rewound: bool) -> list[int]:
@@ -219,11 +225,14 @@ class Place:
         # An archive in the run's folder was copied with it, so what others wrote is its own past.
         if self._writers.are_others_past(run, last) and not self._in_run_folder:
             raise self._another_runs()
+        self._take_back_files(first)
+        take_back(self.work, self.bounds(first)[0])
+        self._writers.go_back(run, last)
+
+    def _take_back_files(self, first: int) -> None:
         self.refuse_a_twins()
         self.steps.take_back(self.steps.names(self.file_of(first)))
         self.months.take_back(self.months.names(self.month_of(first)))
-        take_back(self.work, self.bounds(first)[0])
-        self._writers.go_back(run, last)
 
     def take_back_months(self, t: int) -> None:
         """From that of this read on. Every rank may find cause to."""
