@@ -20,6 +20,10 @@ tests/runs/test_what_an_edit_leaves_alone.py.
 **What failed.** The first fix left the tester's case as it was, since another `delivery` counted as another meaning of
 the reads.
 
+Letting the ranks stand apart wherever the same edit is made again was built too
+([the patch](../paths/ranks-apart-after-any-edit.patch)). The expected failure passed. But the edit could then no longer
+be undone after the rewind, since only some ranks had made a read. That is what such a rewind is usually for, so it was not kept.
+
 **Open.** The ranks still go on from the slowest's place, with the mark, if the edit changed masks, the reader's cells
-or what that input means, or if the reader has outputs. Those edits need the ranks at one read. No fix was tried.
+or what that input means, or if the reader has outputs. Those edits need the ranks at one read.
 tests/known_issues/test_steps_after_an_edit.py has the expected failure.

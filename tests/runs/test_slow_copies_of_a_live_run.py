@@ -75,6 +75,13 @@ def test_a_run_that_cannot_rewind_goes_on_from_the_checkpoint_that_its_steps_rea
     assert restart_times(run, broker)[1] == 40
 
 
+def test_it_does_without_a_disk_that_has_heard_of_a_later_checkpoint(story):
+    run = story(pair({}, CUTS), **THREE_DISKS)
+    broker = copy_slowly(run, ALL_BUT_ONE_DISK, LAST_DISK, {"air": [80]})
+    assert restart_times(run, broker)[1] == 40
+    assert [each.name for each in run.dir.glob("copied-late-*/*")] == [broker]
+
+
 @pytest.mark.parametrize("origin", ["an earlier backup", "down"])
 def test_a_stopped_file_does_not_hide_that_the_run_was_live(story, origin):
     copy_around_a_checkpoint(run := story(pair(CUTS, CUTS), **ON_ONE_MACHINE), RECORDS, STEPS)

@@ -2,6 +2,8 @@
 
 import logging
 from contextlib import suppress
+from pathlib import Path
+from tempfile import mkdtemp
 
 from msgspec.structs import replace
 
@@ -11,6 +13,7 @@ from gridlink.errors import ConfigError
 from gridlink.launch import locks
 from gridlink.launch.edits.stored_run import StoredRun, was_copied
 from gridlink.launch.ownership import require_own
+from gridlink.util.durable import sync_folder
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER
 
@@ -33,7 +36,13 @@ def reconcile(folder: RunFolder) -> None:
         cut = None
         if behind := _recall_cuts(stored_run):
             refuse_lost(view, stored_run.lost_shards())
-            cut = _go_back(stored_run, behind)
+            try:
+                cut = _go_back(stored_run, behind)
+            except ConfigError:
+                if not (late := _late_disks(stored_run)):
+                    raise
+                _set_aside(folder, late)
+                return reconcile(folder)
         stored_run.store(cut)
 
 
@@ -43,8 +52,9 @@ def give_up_later_steps(stored_run: StoredRun) -> list[str]:
     No start does this by itself, since a whole run that lacks its newest disks looks the same.
     """
     lost, old = stored_run.lost_shards(), []
-    for shard, disks in stored_run.disk_states().items() if lost else ():
-        placement, newest = stored_run.view.placements[shard], disks[-1]
+    copies = stored_run.disk_states() if lost else []
+    for shard, newest in {shard: disk for _, shard, disk in copies}.items():
+        placement = stored_run.view.placements[shard]
         if shard in lost and newest.generation == placement.complete_in:
             floor = newest.log_index[0], 0
             earlier = replace(placement, floor=floor, acked=(0, 0), closed_at=NEVER)
@@ -58,14 +68,43 @@ def give_up_later_steps(stored_run: StoredRun) -> list[str]:
 def _catch_up(stored_run: StoredRun) -> None:
     """Put on record the moves and the stop that only the disks of the same job know of."""
     view = stored_run.view
-    for shard, disks in stored_run.disk_states().items():
-        for disk in disks:
-            if why_undone(view, {shard: disk}, ""):
-                continue
-            if placement := caught_up(view.placements[shard], disk):
-                stored_run.mend(f"placement/{shard}", placement)
-            if lacks_stop(view, {shard: disk}):
-                stored_run.mend("run", replace(view.run, stopping=True, job=None))
+    for _, shard, disk in stored_run.disk_states():
+        if why_undone(view, {shard: disk}, ""):
+            continue
+        if placement := caught_up(view.placements[shard], disk):
+            stored_run.mend(f"placement/{shard}", placement)
+        if lacks_stop(view, {shard: disk}):
+            stored_run.mend("run", replace(view.run, stopping=True, job=None))
+
+
+def _late_disks(stored_run: StoredRun) -> set[Path]:
+    """Those that heard of a checkpoint which some shard lacks, if the rest have all the shards."""
+    view, copies, late = stored_run.view, stored_run.disk_states(), set[Path]()
+    shards = {shard for _, shard, _ in copies}
+    while True:
+        rest = [copy for copy in copies if copy[0] not in late]
+        newest = {s: disk for _, s, disk in rest if disk.log_index >= view.placements[s].floor}
+        if newest.keys() != shards:
+            return set()
+        ahead = {
+            path
+            for path, _, disk in rest
+            if (heard := disk.witnessed) and heard.history == view.run.history
+            for name, (time, _) in heard.checkpoints.items()
+            if any(other.checkpoints.get(name, time) < time for other in newest.values())
+        }
+        if not ahead:
+            return late
+        late |= ahead
+
+
+def _set_aside(folder: RunFolder, disks: set[Path]) -> None:
+    place = Path(mkdtemp(prefix="copied-late-", dir=folder.path))
+    for disk in sorted(disks):
+        disk.rename(place / disk.name)
+        log.warning("%s was copied too late to fit the rest, and is now in %s.", disk, place)
+    sync_folder(place)
+    sync_folder(folder.data_dir(""))
 
 
 def _recall_cuts(stored_run: StoredRun) -> dict[str, int]:

@@ -183,15 +183,15 @@ class StoredRun:
                         found[name] |= {time for time in (last, *cuts) if time >= since}
         return found
 
-    def disk_states(self) -> dict[str, list[DiskState]]:
-        """By shard, what its readable copies say, with the newest last. None is refused."""
-        found = dict[str, list[DiskState]]()
-        for disk, files in self._listed():
-            for shard in files.keys() & self.view.placements.keys():
+    def disk_states(self) -> list[tuple[Path, str, DiskState]]:
+        """The data folder, shard and state of each readable copy, with the newest last."""
+        found = []
+        for path in sorted(self.folder.data_dir("").glob("*/")):
+            for shard, files in (disk := FolderDisk(path)).files().items():
                 with suppress(OSError):
-                    if log := read_log(disk, shard, files[shard]):
-                        found.setdefault(shard, []).append(log[-1].state)
-        return {shard: sorted(each, key=lambda s: s.log_index) for shard, each in found.items()}
+                    if shard in self.view.placements and (log := read_log(disk, shard, files)):
+                        found.append((path, shard, log[-1].state))
+        return sorted(found, key=lambda copy: copy[2].log_index)
 
     def mend(self, key: str, record: object) -> None:
         """In memory, until `store`."""
