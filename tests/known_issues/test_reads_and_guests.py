@@ -29,30 +29,6 @@ def test_a_second_guest_of_one_name_replaces_all_ranks_of_the_first_or_none(stor
     promised(names[2] == names[3], f"the four ranks are {names}")
 
 
-@open_bug("core6/06")
-def test_a_guest_is_gone_once_all_have_closed_though_one_rank_was_restarted_alone(story):
-    run = story(model("ocean", puts=True))
-    ocean = run.link("ocean")
-
-    def attach(rank):
-        return run.guest("probe", OCEAN, cells=INDEX[rank], rank=rank, ranks=2)
-
-    attach(1).abort(), attach(0).close(), attach(1).close()
-    put(ocean, *range(0, 100, 10))
-    first = attach(0)
-    times = range(100, 200, 10)
-    puts = Pending(put, ocean, *times)
-    wait(
-        [
-            puts,
-            Pending(lambda: read(first, *range(first.next_time("ocean"), 200, 10), cells=INDEX[0])),
-        ],
-        PATIENCE,
-    )
-    late = attach(1).next_time("ocean")
-    promised(late == 100, f"the next guest attached at 100, and its second rank begins at {late}")
-
-
 @open_bug("known/01")
 def test_an_interrupted_get_with_no_segment_lets_no_held_put_through(story):
     run = story(pair(max_behind=2))

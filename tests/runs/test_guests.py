@@ -306,3 +306,43 @@ def test_but_it_is_gone_once_all_have_stayed_closed_for_lost(story):
     attach(0).abort(), attach(0).close(), attach(1).close()
     wait_until(lambda: admin.browse(run.folder, 20).components["probe"].detached, 20)
     assert attach(0).component == "probe-2"
+
+
+def closed_after_a_restart(run):
+    """Gives the producer, which has gone on without that guest, and a way to attach again."""
+    ocean = run.link("ocean")
+
+    def attach(rank):
+        return run.guest("probe", SEA, cells=[SOUTH, NORTH][rank], rank=rank, ranks=2)
+
+    attach(1).abort(), attach(0).close(), attach(1).close()
+    put(ocean, *range(0, 100, 10))
+    return ocean, attach
+
+
+def test_if_it_is_run_again_before_that_its_late_rank_misses_no_step(story):
+    ocean, attach = closed_after_a_restart(run := story(model("ocean", puts=True)))
+    south, times = attach(0), range(100, 200, 10)
+    begin = south.next_time("ocean")
+    puts = Pending(put, ocean, *times)
+    reads = Pending(read, south, *range(begin, 200, 10), cells=SOUTH)
+
+    def is_held_by_the_late_rank():
+        return any((c.kind, c.component) == ("closed", "probe") for c in run.status().causes)
+
+    wait_until(lambda: puts.done() or is_held_by_the_late_rank())
+    north = attach(1)
+    assert north.next_time("ocean") == begin <= 100
+    read(north, *range(begin, 200, 10), cells=NORTH)
+    puts.result(), reads.result()
+
+
+def test_a_closed_rank_that_does_not_come_back_is_awaited_only_for_lost(story):
+    run = story(table("timeouts", lost=3) + model("ocean", puts=True))
+    ocean = run.link("ocean")
+    run.guest("probe", SEA, cells=SOUTH, rank=0, ranks=2)
+    run.guest("probe", SEA, cells=NORTH, rank=1, ranks=2).close()
+    south = run.guest("probe", SEA, cells=SOUTH, rank=0, ranks=2)
+    puts = Pending(put, ocean, *range(0, 200, 10))
+    read(south, *range(0, 200, 10), cells=SOUTH)
+    puts.result()
