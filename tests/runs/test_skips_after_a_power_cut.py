@@ -5,10 +5,7 @@ import shutil
 import pytest
 
 import gridlink
-from gridlink.broker.disk import FolderDisk
-from gridlink.broker.storage.digest_log import DigestLog
 from gridlink.client import admin
-from tests.harness import wait_until
 from tests.runs.mishaps import cut_power
 from tests.runs.stories import Pending, exchange, pair, put, read, table
 from tests.runs.test_digest_comes_first import EVERY_BROKER, begin, mend, spoil  # noqa: F401
@@ -81,8 +78,6 @@ def test_either_holder_s_disk_knows_where_a_reader_stopped(story, lost):
     ocean, air = join(run)
     put(ocean, *range(0, 80, 10)), ocean.checkpoint(80), read(air, 0, 10, 20, 30)
     folders = [run.folder.data_dir(name) for name in run.holders("air")]
-    log = DigestLog(None, FolderDisk(folders[1 - lost], ".digests"), "b2")
-    wait_until(lambda: log.read(0, 0).gets.get("air 0 ocean") == 30)
     cut_power(run, [ocean, air])
     shutil.rmtree(folders[lost])
     _, air = join(run.up())

@@ -209,6 +209,7 @@ def a_new_life_s_word_vouches_for_old_reads(monkeypatch):
     """The trace of the lost get would let the next life begin past it too."""
     _tell_with_notes(monkeypatch)
     monkeypatch.setattr(Cursor, "trace", lambda *_: None)
+    monkeypatch.setattr(FarHolder, "_traces_gets", lambda *_: False)
 
 
 @around(Input, "_from_source")

@@ -42,7 +42,8 @@ static bool matches(const Grant *grant, const Event *frame, Call *call) {
     const char *ticket = call->ticket.data, *digest = call->digest.data;
     if (ticket - frame->text < grant->end.size || !begins_with(ticket - grant->end.size, ticket, grant->end)) return false;
     if (frame->body ? !digest || memcmp(digest, frame->header.digest, DIGEST) : grant->stride) return false;
-    return grant->first <= call->time && call->time <= grant->last && call->ticket.size <= LONGEST_NUMBER;
+    return grant->first <= call->time && call->time <= grant->last && call->ticket.size <= LONGEST_NUMBER &&
+           (digest || !grant->entry.size);
 }
 
 static void make_answer(const Grant *grant, const Call *call, Answer *answer) {
@@ -56,7 +57,7 @@ static void make_answer(const Grant *grant, const Call *call, Answer *answer) {
 static long add_entry(Writer *writer, const Grant *grant, const Call *call) {
     char rest[LONGEST_NUMBER + 2 + KEPT_DIGEST] = {0xcf, [LONGEST_NUMBER] = 0xc4, KEPT_DIGEST};
     memcpy(rest + 1, &(uint64_t){htobe64(call->time)}, 8);
-    if (call->digest.data) memcpy(rest + LONGEST_NUMBER + 2, call->digest.data, KEPT_DIGEST);
+    memcpy(rest + LONGEST_NUMBER + 2, call->digest.data, KEPT_DIGEST);
     append(&writer->entries, grant->entry.data, grant->entry.size), append(&writer->entries, rest, sizeof rest);
     return ++writer->added;
 }

@@ -2,67 +2,82 @@
 
 After the cut, a rank may begin past a read only if a disk has that trace. So no read is skipped,
 whatever becomes of the disks. The wait is for the rank that goes on from its own record, which
-would be refused without it. Near's disk follows by a tick, and a disk that is slow is done without.
+would be refused without it. Both disks should have it, so that either may be lost. One that is slow
+or fails is done without, since saved steps must stay readable.
 """
 
+from collections import deque
 from collections.abc import Callable
-from math import inf
+from dataclasses import dataclass, field
+from functools import partial
 
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.sessions import RankSession
 from gridlink.broker.state.shard_state import Gets, gets_name
-from gridlink.broker.storage.digest_log import DigestLog
+from gridlink.broker.storage.digest_log import PATIENCE, DigestLog
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 
-_PROBATION = 5.0
-"""Seconds for which a disk that was slow is not waited for."""
+
+@dataclass(slots=True)
+class _Progress:
+    """Of one holder's disk, which is given one note at a time. Gets are numbered from 1."""
+
+    unsent: Gets = field(default_factory=dict)
+    sent: int = 0
+    sent_at: float = 0.0
+    written: int = 0
+    slow: bool = False
 
 
 class GetGate:
-    def __init__(
-        self, epoch: ShardEpoch, log: DigestLog, near: Peer, revoke: Callable[[], None]
-    ) -> None:
-        self._epoch, self._log, self._near, self._revoke = epoch, log, near, revoke
-        self._waits, self._slow_at = True, -inf
-        self._fresh: Gets = {}
-        """Since the last tick."""
-        self._granted: dict[str, tuple[Peer, int]] = {}
-        """For each input of a rank, the last call whose answer was left to the log's writer."""
-
-    def entry(self, session: RankSession, input: str) -> bytes:
-        """For a grant."""
-        return self._log.get_entry(_name(session, input)) if self._waits else b""
+    def __init__(self, epoch: ShardEpoch, log: DigestLog, near: Peer) -> None:
+        self._epoch, self._log, self._near = epoch, log, near
+        self._disks = self._here, self._there = _Progress(), _Progress()
+        self._number = 0
+        self._waiting: deque[tuple[int, float, Callable[[], object]]] = deque()
+        self._sender, self._overdue = epoch.timer(self._send), epoch.timer(self._let_go)
 
     def enter(
         self, session: RankSession, call: m.ConfirmLife | m.ReadDone, then: Callable[[], object]
     ) -> None:
-        name = _name(session, call.input, is_between=isinstance(call, m.ReadDone))
-        time = self._fresh[name] = call.unread if isinstance(call, m.ReadDone) else call.time
-        self._log.add_gets({name: time}, then) if self._waits else then()
+        """Calls back in order."""
+        name = gets_name(session.component, session.rank, call.input, isinstance(call, m.ReadDone))
+        time = call.unread if isinstance(call, m.ReadDone) else call.time
+        for disk in self._disks:
+            disk.unsent[name] = max(time, disk.unsent.get(name, time))
+        self._number += 1
+        self._waiting.append((self._number, self._epoch.env.now(), then))
+        self._sender.set()
+        self._let_go()
 
-    def taken(self, session: RankSession, call: m.ConfirmLife) -> None:
-        """A native thread has served it."""
-        self._fresh[name := _name(session, call.input)] = call.time
-        if self._waits:
-            self._log.has_get(name, call.time)
-            self._granted[name] = session.peer, call.ticket
+    def noted_by_near(self, _: Peer, __: m.NoteGetsReply, ___: None) -> None:
+        self._noted(self._there)
 
-    def tick(self) -> None:
-        epoch, log, now = self._epoch, self._log, self._epoch.env.now()
-        if not log.is_prompt:
-            self._slow_at = now
-        if self._waits != (waits := now - self._slow_at >= _PROBATION):
-            self._revoke()
-            self._waits, granted, self._granted = waits, self._granted, {}
-            log.let_gets_go()
-            for peer, ticket in granted.values():  # A rank ignores a second answer.
-                peer.send(m.Okay(ticket))
-        fresh, self._fresh = self._fresh, {}
-        if fresh:
-            self._near.send(m.NoteGets(epoch.shard, epoch.number, fresh))
-            log.add_gets(fresh)
+    def _send(self) -> None:
+        epoch = self._epoch
+        for disk in self._there, self._here:
+            if disk.unsent and disk.written == disk.sent:
+                gets, disk.unsent = disk.unsent, {}
+                disk.sent, disk.sent_at = self._number, epoch.env.now()
+                if disk is self._there:
+                    self._near.send(m.NoteGets(epoch.shard, epoch.number, gets))
+                else:
+                    self._log.add_gets(gets, partial(self._noted, disk))
 
+    def _noted(self, disk: _Progress) -> None:
+        disk.written, disk.slow = disk.sent, self._epoch.env.now() - disk.sent_at >= PATIENCE
+        if disk.unsent:
+            self._sender.set()
+        self._let_go()
 
-def _name(session: RankSession, input: str, is_between: bool = False) -> str:
-    return gets_name(session.component, session.rank, input, is_between)
+    def _let_go(self) -> None:
+        while self._waiting:
+            number, began, then = self._waiting[0]
+            behind = [disk for disk in self._disks if disk.written < number and not disk.slow]
+            if behind and (left := began + PATIENCE - self._epoch.env.now()) > 0:
+                return self._overdue.set(left)
+            for disk in behind:
+                disk.slow = True
+            self._waiting.popleft()
+            then()

@@ -62,13 +62,12 @@ class _Runs(Struct, array_like=True):
     gets: Gets = {}
 
 
-class _Offered(TypedDict, total=False):
-    """A digest that was written before far had judged its put, or else a get that has begun."""
+class _Offered(TypedDict):
+    """A digest that was written before far had judged its put."""
 
     of: tuple[str, int, _Precedence]
     """The output's name, the history, and who put it."""
     put: tuple[int, bytes]
-    get: tuple[int, bytes]
 
 
 class Digests(Struct):
@@ -140,7 +139,8 @@ class DigestLog:
                 sound = last if start == sound else sound
                 for entry in entries:
                     current = entry.epoch >= epoch if isinstance(entry, _Runs) else current
-                    found.note_gets(_gets_in(entry, generation, history))
+                    if isinstance(entry, _Runs) and entry.history == history:
+                        found.note_gets(entry.gets if entry.generation >= generation else {})
                     for name, time, in_history, precedence, digest in _puts_in(entry):
                         if precedence[0] >= generation and in_history == history:
                             found.note(name, time, precedence, digest)
@@ -190,40 +190,12 @@ class DigestLog:
         if self._state is not None:
             self._offers.append((output, attachment, offer))
 
-    @property
-    def is_prompt(self) -> bool:
-        writer = self.writer
-        if writer is None or writer.error or not self._file:
-            return False
-        return not (began := writer.began) or self._env.now() - began < PATIENCE
-
-    def add_gets(self, gets: Gets, then: Callable[[], object] | None = None) -> None:
-        """Calls back in order, once they are on disk."""
-        for name, time in gets.items():
-            if then or time > self._gets.get(name, -1):
-                self.has_get(name, time)
-                self._new_gets[name] = self._gets[name]
-                self._timer.set()
-        if then:
-            self._after_new_gets.append(then)
-
-    def has_get(self, name: str, time: int) -> None:
-        """The next file needs it too."""
-        self._gets[name] = max(time, self._gets.get(name, time))
-
-    def let_gets_go(self) -> None:
-        """Call back at once, whatever the disk has."""
-        waiting = [then for _, then in self._after_gets] + self._after_new_gets
-        self._after_gets, self._after_new_gets = deque(), []
-        for then in waiting:
-            then()
-
-    def get_entry(self, name: str) -> bytes:
-        """As `entry`, for a get."""
-        state = self._state
-        assert state is not None
-        of = name, len(state.rewinds), (state.generation, state.epoch, 0, 0)
-        return msgspec.msgpack.encode({"of": of, "get": (0, b"")})[:-3]
+    def add_gets(self, gets: Gets, then: Callable[[], object]) -> None:
+        """Calls back once they are on disk, however long that takes."""
+        self._gets |= {name: max(t, self._gets.get(name, t)) for name, t in gets.items()}
+        self._new_gets |= gets
+        self._after_new_gets.append(then)
+        self._timer.set()
 
     def seal(self) -> None:
         self._gets, self._new_gets, self._after_gets, self._after_new_gets = {}, {}, deque(), []
@@ -346,7 +318,7 @@ class DigestLog:
             runs += [(name, t, 0, lost.get(t, d)) for t, d in self._ahead[output].items()]
         runs += [(n, t, 0, d) for n, puts in state.lost.items() if anew for t, d in puts.items()]
         for name, time in state.begun_gets() if anew else ():
-            self.has_get(name, time)
+            self._gets[name] = max(time, self._gets.get(name, time))
         gets, self._new_gets = self._gets if anew else self._new_gets, {}
         entry = _Runs(state.generation, len(state.rewinds), runs, state.epoch, gets)
         self._awaited, self._changed = writer.add(msgspec.msgpack.encode(entry)), set()
@@ -430,21 +402,11 @@ class DigestLog:
                     yield at, end + -end % self._disk.block, entries
 
 
-def _gets_in(entry: _Runs | _Offered, generation: int, history: int) -> Gets:
-    """Those of that history, from that generation on."""
-    if isinstance(entry, _Runs):
-        return entry.gets if entry.generation >= generation and entry.history == history else {}
-    name, in_history, precedence = entry["of"]
-    counts = "get" in entry and precedence[0] >= generation and in_history == history
-    return {name: entry["get"][0]} if counts else {}
-
-
 def _puts_in(entry: _Runs | _Offered) -> Iterator[tuple[str, int, int, _Precedence, bytes]]:
     """The name, time, history, precedence and digest of each."""
     if isinstance(entry, dict):
-        if "put" in entry:
-            (name, history, precedence), (time, digest) = entry["of"], entry["put"]
-            yield name, time, history, precedence, digest
+        (name, history, precedence), (time, digest) = entry["of"], entry["put"]
+        yield name, time, history, precedence, digest
         return
     stands = entry.generation, entry.epoch, m.ANY, m.ANY
     for name, first, period, digests in entry.runs:
