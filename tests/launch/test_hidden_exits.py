@@ -4,7 +4,7 @@ import pytest
 
 from gridlink.client.calls.exit_note import DETACHING, RAISED, UNWINDING, Ending
 from gridlink.launch.supervision.hidden_exits import meant_closes
-from tests.launch.test_closes_and_crashes import CLOSING_IN_FINALLY
+from tests.launch.test_closes_and_crashes import CLOSING_IN_FINALLY, reading
 from tests.launch.test_what_counts_as_finished import EVERY_READ, job, notes, with_reader, write
 from tests.runs.stories import model
 
@@ -135,3 +135,16 @@ def test_a_program_that_cannot_start_behind_a_pipe_fails_its_job(start_run):
 def test_a_model_that_finds_its_work_done_need_not_join(start_run):
     run = lone_model(start_run, "python ocean.py | cat", before="once('first') or sys.exit()")
     assert "Restarting" not in job(run).result() + job(run).result()
+
+
+def test_a_lagged_reader_that_is_killed_before_its_read_at_the_end_is_restarted(start_run):
+    air = f"""
+        with join() as link:
+            for t in range(max(10, link.next_time("sea")), 210, 10):
+                t == 200 and once("failed") and {KILL}
+                note(link.get("sea", t).time)
+    """
+    run = reading(start_run, air, 'inputs.sea = { from = "ocean.out", lag = 10 }', SCRIPT)
+    (run.path / "air.sh").write_text(PIPED)
+    job(run).result()
+    assert notes(run, "air")[-1] == 200

@@ -1,0 +1,65 @@
+"""A run file's components that the user has started, which may outlast the launched ones."""
+
+import logging
+import time
+
+from gridlink.client import admin
+from gridlink.config.spec import RunSpec
+from gridlink.errors import RunStopped, Timeout
+from gridlink.launch.supervision import staying
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.status import RankStatus, Status
+
+log = logging.getLogger(__name__)
+
+_LOOK = 1.0
+_TO_CLOSE = 10.0
+"""Seconds for a rank that has nothing left to read. A notebook may never close its link."""
+
+
+class Unlaunched:
+    def __init__(self, run: RunSpec, folder: RunFolder) -> None:
+        self._run, self._folder = run, folder
+        self._names = {name for name, spec in run.components.items() if not spec.command}
+        self._positions: object = None
+        self._moved_at = self._next_look = 0.0
+
+    def are_at_work(self) -> bool:
+        """A rank that makes no step for `timeouts.stalled` is left to the next job."""
+        if not self._names:
+            return False
+        if (now := time.monotonic()) < self._next_look:
+            return True
+        self._next_look, self._moved_at = now + _LOOK, self._moved_at or now
+        try:
+            status = admin.status(self._folder, _TO_CLOSE)
+        except RunStopped:
+            return False
+        except Timeout:
+            return now < self._moved_at + self._run.lost
+        if not (live := self._live(status)):
+            return False
+        names = {rank.component for rank in live}
+        if self._positions is None:
+            log.warning("Waiting for %s, which this job did not start.", ", ".join(sorted(names)))
+        if (positions := [(rank.inputs, rank.outputs) for rank in live]) != self._positions:
+            self._positions, self._moved_at = positions, now
+        busy = names & {each.consumer for each in status.inputs if each.behind}
+        busy |= {name for name in names if self._run.components[name].outputs}
+        if now < self._moved_at + (self._run.stalled if busy else _TO_CLOSE):
+            return True
+        if busy:
+            log.warning("%s has stalled. Its saved steps are kept for the next job.", min(busy))
+        return False
+
+    def _live(self, status: Status) -> list[RankStatus]:
+        detached = {each.name for each in status.components if each.detached}
+        names = {
+            name
+            for name in self._names
+            if self._run.components[name].outputs or name not in detached
+            if not staying.has_ended(self._folder, name)
+        }
+        return [
+            r for r in status.ranks if r.component in names and r.state in ("running", "waiting")
+        ]

@@ -1,0 +1,33 @@
+"""`run` does not stop the brokers under a run file's reader that the user has started."""
+
+import pytest
+
+from gridlink import Grid
+from tests.harness import wait_until
+from tests.launch.test_what_counts_as_finished import job, write
+from tests.runs.stories import pair
+
+OCEAN = """
+with join() as link:
+    once("up"), until("joined")
+    for t in 0, 10: link.put("out", t, {"x": [float(t)]})
+"""
+
+
+@pytest.mark.parametrize("reads", [True, False])
+def test_a_job_waits_for_its_last_reads_unless_it_stalls(start_run, reads):
+    settings = "" if reads else 'timeouts = { lost = "15s", stalled = "20s" }\n'
+    run = start_run(settings + pair({"command": "python ocean.py"}, max_behind=8), up=False)
+    write(run, ocean=OCEAN)
+    command = job(run)
+    wait_until((run.path / "up").exists)
+    with run.join("air", grid=Grid.rectilinear([0, 1], [0, 1])) as air:
+        (run.path / "joined").touch()
+        assert air.get("ocean", 0).time == 0
+        wait_until(lambda: "Waiting for air" in command.output or not command.alive)
+        if reads:
+            assert air.get("ocean", 10)["x"] == 10 and command.alive
+        else:
+            assert "air has stalled" in command.result()
+            air.abort()
+    command.result()
