@@ -12,4 +12,8 @@
 begins a new run. The old disks are left as they are, so `recover` still works once the seeds are emptied again.
 [The second attempt](../rebuilding-the-records.md#what-stays-open) found no fix either.
 
+**A third attempt** required `--new` at a first start ([the patch](../paths/a-first-start-says-so.patch)). The expected failure
+then passed, if only the first job had the option. But every first start that follows the manual was refused, and a job script
+or service that keeps the option has the bug as before. Without such a word from the user, the two cases have the same bytes. It was not kept.
+
 **Tests.** `tests/launch/test_identity_apart.py`, and the expected failure in `tests/known_issues/test_lost_seeds.py`.

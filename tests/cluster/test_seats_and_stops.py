@@ -101,13 +101,16 @@ def test_a_finished_job_waits_for_a_late_voter_and_does_not_fail_for_it(rejoins)
 
 
 @pytest.mark.parametrize("wakes", [True, False])
-def test_a_holder_that_is_paused_as_the_job_ends_may_still_show_its_copy(wakes):
-    cluster = Cluster("abc", stopping=True, finished=True)
+@pytest.mark.parametrize("shares", [True, False])
+def test_a_holder_that_is_paused_as_the_job_ends_may_still_show_its_copy(wakes, shares):
+    cluster = Cluster("abc", stopping=True, finished=shares)
     sound, paused = holders = cluster.all[:2]
     complete = sound.holder, paused.holder
     cluster.view.placements["m0"] = Placement(shard="m0", generation=1, complete=complete)
     for holder in holders:
         holder.disks = {"m0": DiskState((1, 1), {})}
+    if not shares:
+        cluster.stopping.flushed(paused, m.Flushed("m0", (1, 0)))
     paused.silent, paused.stored = True, False
     cluster.stop_is_over(0), cluster.stop_is_over(8)
     paused.silent, paused.stored = not wakes, wakes

@@ -170,7 +170,7 @@ class Stopping:
             self.failure = Failure(
                 "NotSaved", f"{self.failure.text} {text}" if self.failure else text
             )
-        if self.failure and self.lingers():  # That machine may yet show its copy.
+        if self.failure and (self.lingers() or self._has_paused()):  # It may yet show its copy.
             self.over, self.failure = False, None
         elif not self.failure:
             self._publish("run", replace(run, saved_in=run.generation))
@@ -211,6 +211,13 @@ class Stopping:
             log.warning("the run has finished, and waits to tell machine %s so", silent[0])
             self._has_lingered = True
         return bool(silent)
+
+    def _has_paused(self) -> bool:
+        """Whether a broker that has written in this stop has since been silent, within `lost`."""
+        brokers, writers = self._brokers, {life for life, _ in self._flushed}
+        if (brokers.ticks - self._last_chance) * TICK >= self._view.spec.lost:
+            return False
+        return any(b.silent and b.holder.life in writers for b in brokers.by_name.values())
 
     def _absent_shares(self) -> list[BrokerInfo]:
         return [
