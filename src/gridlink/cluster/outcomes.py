@@ -54,10 +54,11 @@ class Outcomes:
             for name, unput in rank.outputs.items() if rank.ended else ():
                 ends[rank.component, name] = min(unput, ends.get((rank.component, name), unput))
 
-        def can_read(rank: RankStatus, coupling: Coupling, past_end: int = 0) -> bool:
+        def can_read(rank: RankStatus, coupling: Coupling, past_end: bool = False) -> bool:
             unread = max(rank.inputs.get(coupling.name, 0), coupling.first)
             end = ends.get((coupling.producer, coupling.input.output), m.ANY)
-            is_due = unread - past_end < (run.end or m.ANY) and coupling.exists(unread)
+            due_at = coupling.window(unread)[1] if past_end else unread
+            is_due = due_at < (run.end or m.ANY) and coupling.exists(unread)
             return is_due and coupling.window(unread)[1] < end
 
         def why_missing(rank: RankStatus) -> str:
@@ -94,7 +95,7 @@ class Outcomes:
                 return f"had neither closed its link nor reached t={run.end}"
             takes_checkpoints = run.components[rank.component].checkpoint_every
             lacks_checkpoint = takes_checkpoints and record.checkpoint < run.end
-            may_read_on = any(can_read(rank, c, past_end=c.input.lag) for c in inputs)
+            may_read_on = any(can_read(rank, c, past_end=True) for c in inputs)
             return suspicion if has_steps_left or lacks_checkpoint or may_read_on else ""
 
         def why_unjoined(rank: RankStatus) -> str:
