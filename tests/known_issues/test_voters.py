@@ -3,6 +3,7 @@
 from gridlink import GridlinkError
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
+from tests.cluster.test_seats_and_stops import Cluster
 from tests.harness import gridlink_command, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.launch.test_lost_quorum import _STAYS_A_LEARNER, seeded  # noqa: F401
@@ -24,3 +25,11 @@ def test_a_voter_may_be_lost_while_a_sound_ones_seat_changes_hands(seeded, tmp_p
     seeded.kill(1)
     found = outcome(admin.detach, folder, "air", 15)
     promised(not isinstance(found, GridlinkError), found)
+
+
+@open_bug("voters/20")
+def test_a_seat_is_soon_taken_back_from_a_newcomer_whose_etcd_runs_and_never_votes():
+    cluster = Cluster("aabc")
+    cluster.mute = {"m3"}
+    cluster.settle(5)
+    promised(len(voting := cluster.settle(31)) == 3, voting)
