@@ -205,6 +205,9 @@ CASES = [
     flaw("mark", "mark_own_write", "never refused", "BAD_DISKS=1"),
     flaw("mark", "mark_on_receipt", "never refused", "BAD_DISKS=1"),
     Case("mark", "mark_lags", "MARKS_LAG=true", LOST),
+    Case("mark", "mark_is_kept", "KEEPER=true"),
+    flaw("mark", "answer_unkept", LOST, "KEEPER=true"),
+    flaw("mark", "keep_unsynced", "never refused", "KEEPER=true"),
     # Rule 17
     flaw("roll", "by_history", "overwrite"),
     flaw("roll", "copy_names_nothing", "overwrite"),

@@ -2,11 +2,12 @@
 -- Writes are numbered from 1, in one epoch. Holder 0 is near, and holder 1 is far.
 
 type Flaw: enum { none, no_mark, mark_own_write, mark_on_receipt, answer_one_disk, first_disk_back,
-                  mark_if_unreadable };
+                  mark_if_unreadable, answer_unkept, keep_unsynced };
 
 const
   FLAW: none; WRITES: 3;
   BAD_DISKS: 2;   -- at most one is unreadable or cut short, and at most one is an old copy
+  KEEPER: false;   -- a third broker keeps a mark. The holders' own may then lag
   MARKS_LAG: false;   -- a write may be lost although it was acknowledged, if no mark had reached it
 
 type
@@ -18,7 +19,7 @@ var
   ordered: Count;                  -- by far
   log, mark: array [Holder] of Count;
   far_synced, told_far: Count;     -- as near has heard it, and on its way to far
-  acknowledged: Count;
+  acknowledged, kept: Count;
   cut: boolean;
   fate: array [Holder] of Fate;
   back: array [Holder] of boolean;
@@ -34,7 +35,7 @@ function newest(): Count; begin return most(readable(0) ? log[0] : 0, readable(1
 function bad_disks(): 0..2; begin return (fate[0] = sound ? 0 : 1) + (fate[1] = sound ? 0 : 1); end;
 
 startstate begin
-  ordered := 0; clear log; clear mark; far_synced := 0; told_far := 0; acknowledged := 0;
+  ordered := 0; clear log; clear mark; far_synced := 0; told_far := 0; acknowledged := 0; kept := 0;
   cut := false; clear fate; clear back; recorded := 0; overdue := false;
   outcome := undecided; start := 0; done := false;
 end;
@@ -52,8 +53,12 @@ end;
 
 rule "near hears that far has synced" !cut ==> begin far_synced := log[1]; end;
 
+rule "the keeper syncs a mark" !cut & KEEPER ==>
+begin kept := FLAW = keep_unsynced ? ordered : least(log[0], far_synced); end;
+
 rule "near answers" !cut ==> begin
   acknowledged := FLAW = answer_one_disk ? log[0] : least(log[0], far_synced);
+  if KEEPER & FLAW != answer_unkept then acknowledged := least(acknowledged, kept); end;
   told_far := FLAW = mark_on_receipt ? ordered : least(log[0], far_synced);
 end;
 
@@ -64,8 +69,8 @@ end;
 --------------------------------------------------------------------------- The power cut
 
 rule "the power fails"
-  !cut & (MARKS_LAG | FLAW != none | least(mark[0], mark[1]) >= acknowledged) ==>
-begin cut := true; end;
+  !cut & (MARKS_LAG | KEEPER | FLAW != none | least(mark[0], mark[1]) >= acknowledged) ==>
+begin cut := true; recorded := kept; end;
 
 ruleset h: Holder do
   alias spoilable: cut & !back[0] & !back[1] & fate[h] = sound & bad_disks() < BAD_DISKS do

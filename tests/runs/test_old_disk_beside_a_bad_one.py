@@ -126,6 +126,36 @@ def test_beside_a_new_disk_the_records_show_it_to_be_old(story):
         run.up().link("ocean")
 
 
+@pytest.mark.parametrize("bad", [0, 1], ids=["near", "far"])
+@pytest.mark.parametrize("paused", [0, 1])
+def test_a_third_broker_shows_that_a_disk_lacks_only_the_last_put(story, bad, paused):
+    run = story(SYNCED, brokers=4)
+    ocean = run.link("ocean", broker="b3")
+    run.link("air", broker="b3")
+    put(ocean, 0, 10)
+    holders = run.holders("ocean")
+    files = *stored(run, holders[1 - bad]), *run.folder.data_dir(holders[1 - bad]).glob("*.acked")
+    old = {file: file.read_bytes() for file in files}
+    run.pause_broker(sorted(run.broker_processes().keys() - holders)[paused])
+    put(ocean, 20)
+    cut_power(run, [ocean])
+    for file, content in old.items():
+        file.write_bytes(content)
+    wipe(run, holders[bad])
+    with pytest.raises(gridlink.DataLost, match="is an old copy"):
+        run.up().link("ocean")
+
+
+def test_synced_puts_go_on_while_no_third_broker_answers(story):
+    run = story(SYNCED, brokers=4)
+    put(ocean := run.link("ocean", broker="b3"), 0)
+    for name in run.broker_processes().keys() - run.holders("ocean"):
+        run.pause_broker(name)
+    put(ocean, 10, 20, 30)
+    cut_power(run, [ocean])
+    assert run.up().link("ocean").next_time("out") == 40
+
+
 def restore(run):
     subprocess.run(["cp", "-a", run.dir, backup := run.path / "backup"], check=True)
     shutil.rmtree(run.dir)

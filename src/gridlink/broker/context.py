@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 
 ShardEndpoint = tuple[Peer, int]
 """A connection to a shard's holder, and the epoch. What was said on one holds until it changes."""
-Line = Literal["data", "control", "totals", "backlog", "ping"]
+Line = Literal["data", "control", "totals", "backlog", "ping", "marks"]
 """Two brokers have a connection for each. So heartbeats never wait behind data, nor a step's
 bundles and credit behind a day's totals, which may be a hundred times as long."""
 _PROBES_A_SECOND = 25

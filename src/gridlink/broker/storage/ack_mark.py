@@ -1,13 +1,14 @@
 """How far both disks of a synced shard are known to have got, kept outside its log.
 
 After a power cut a log may be unreadable, damaged, cut short or an old copy. One that is behind a
-mark lacks saved steps. A mark follows the answers, so no put waits for it, and it is never ahead of
-a sound disk.
+mark lacks saved steps. A mark is never ahead of a sound disk. A holder's own follows the answers,
+and a third broker's precedes them: see `replication/mark_gate.py`.
 """
 
 import logging
 import os
 import struct
+from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
@@ -40,6 +41,8 @@ class MarkFiles:
         self._disk = disk
         self._open: dict[str, tuple[int, SharedFile]] = {}
         """With the epoch in which it was opened. The file may since have been removed."""
+        self._unnamed: set[str] = set()
+        """The shards whose files' names may not be on disk."""
 
     def read(self) -> dict[str, Mark]:
         return read_marks(self._disk.path)
@@ -51,10 +54,13 @@ class MarkFiles:
             path = self._disk.path / f"{shard}{_SUFFIX}"
             file = SharedFile(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600))
             self._open[shard] = mark.epoch, file
+            self._unnamed.add(shard)
         os.pwrite(file.descriptor, _with_digest(_MARK.pack(*mark)), 0)
         if sync:
             os.fdatasync(file.descriptor)
-            sync_folder(self._disk.path)
+            if shard in self._unnamed:
+                sync_folder(self._disk.path)
+                self._unnamed.remove(shard)
 
 
 def read_marks(data_dir: Path) -> dict[str, Mark]:
@@ -71,6 +77,11 @@ def _with_digest(content: bytes) -> bytes:
     return content + Body.of(content).digest
 
 
+def mark_of(placement: Placement, number: int) -> Mark:
+    job = placement.jobs[-1][1] if placement.jobs else 0
+    return Mark(placement.generation, placement.epoch, number, job)
+
+
 class AckMark:
     """Keeps one shard's mark: in the page cache at once, and on the disk within a second."""
 
@@ -79,13 +90,20 @@ class AckMark:
         self.latest = Mark(0, 0, 0, 0)
         self._busy = self._due = self._sync = self._failed = False
         self._sync_timer = Timer(env, self._sync_now)
+        self._after_this: list[Callable[[], object]] = []
+        self._after_next: list[Callable[[], object]] = []
 
     def advance(self, placement: Placement, number: int) -> None:
-        job = placement.jobs[-1][1] if placement.jobs else 0
-        if (mark := Mark(placement.generation, placement.epoch, number, job)) > self.latest:
+        if (mark := mark_of(placement, number)) > self.latest:
             self.latest, self._due = mark, True
             self._sync_timer.set(_SYNC_AFTER)
             self._write()
+
+    def keep(self, mark: Mark, then: Callable[[], object]) -> None:
+        """For the shard's holders. Calls back once it is on the disk, unless the write fails."""
+        self.latest = max(self.latest, mark)
+        self._after_next.append(then)
+        self._sync_now()
 
     def _sync_now(self) -> None:
         self._due = self._sync = True
@@ -95,6 +113,7 @@ class AckMark:
         if self._due and not self._busy:
             mark, sync = self.latest, self._sync
             self._busy, self._due, self._sync = True, False, False
+            self._after_this, self._after_next = self._after_next, []
             self._env.work(
                 "disk", lambda: self._marks.write(self._shard, mark, sync), self._done, self._done
             )
@@ -103,4 +122,6 @@ class AckMark:
         if error and not self._failed:
             log.warning("cannot note how far %s's steps are saved: %s", self._shard, error)
         self._busy, self._failed = False, error is not None
+        for then in () if error else self._after_this:
+            then()
         self._write()
