@@ -37,3 +37,18 @@ def test_after_a_rewind_only_those_before_the_cut_are(story):
     put(run.link("ocean", broker="b1"), 20, 30)
     air = run.link("air", broker="b2")
     assert [air.get("ocean", t).repeated for t in (0, 10, 20, 30)] == [True, True, False, False]
+
+
+@pytest.mark.parametrize("air", [{}, {"checkpoint_every": 100}], ids=["reader", "model"])
+@pytest.mark.parametrize("input", [{}, {"every": 5, "between": "hold"}], ids=["plain", "between"])
+def test_they_are_marked_even_if_no_digests_are_left(story, air, input):
+    run = story(pair({"replay": "keep-first"}, air, **input), brokers=4)
+    for is_again in False, True, True:
+        ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
+        put(ocean, 0, 10, 20)
+        times = range(0, 30, input.get("every", 10))
+        assert {air.get("ocean", t).repeated for t in times} == {is_again}
+        cut_power(run, [ocean, air])
+        for file in run.dir.glob("data/*/*.digests"):
+            file.unlink()
+        run.up()

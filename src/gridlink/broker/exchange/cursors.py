@@ -262,7 +262,17 @@ class CursorReporter:
         if not self.members[rank].cursors[self._coupling.name].forgot_offers:
             return 0
         told = (time for shard, time in self.unmade.items() if self.needs.get(shard, {}).get(rank))
-        return 0 if (bound := min(told, default=m.ANY)) == m.ANY else bound
+        return self._bound_without_puts() if (bound := min(told, default=0)) == m.ANY else bound
+
+    def _bound_without_puts(self) -> int:
+        """No producer knows which it had made. But nobody has read a put that had to wait."""
+        state, coupling = self._epoch.state, self._coupling
+        checkpoint = state.checkpoints_at_loss.get(coupling.consumer)
+        if checkpoint is None or state.recovered_in != len(state.rewinds):
+            return 0
+        if coupling.checkpoint_every:
+            return coupling.first_from(coupling.overdue_from(checkpoint))
+        return m.ANY if state.untraced in ("untold", "told") else 0  # or else its gets' traces tell
 
     def _restart(self) -> int:
         """The first read that the consumer's checkpoint does not show to be made."""

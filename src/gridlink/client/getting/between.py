@@ -42,7 +42,7 @@ class ModelCursor(ReadCursor):
     def heed_offers(self) -> None:
         """A life that had a get's puts may have made it, and died before the holders heard."""
         coupling, offered = self._gets, self._served.offered
-        unhad = coupling.first_needing(offered - coupling.input.lag)
+        unhad = coupling.first_needing(offered - coupling.input.lag) if offered < m.ANY else m.ANY
         self.offered = max(self.offered, min(offered, coupling.first), unhad)
 
     @property

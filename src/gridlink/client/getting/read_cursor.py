@@ -142,7 +142,8 @@ class ReadCursor:
     def bound_offers(self, unmade: int) -> None:
         """The reads before this may have been got before a power cut."""
         self.offered = max(self.offered, unmade)
-        self._session.submit(m.ReadDone(self._name, unmade, False, bounds=True), m.Okay)
+        if unmade < m.ANY:
+            self._session.submit(m.ReadDone(self._name, unmade, False, bounds=True), m.Okay)
 
     def is_saved(self) -> bool:
         carrier, session = self.carrier, self._session
