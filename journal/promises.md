@@ -181,7 +181,7 @@ were finds 1 and 3. The other nine were the harness's own faults:
 | 1 | It took a killed, unsaved put for the version that stands |
 | 1 | It drew a run file with a cycle of waits, which was rightly refused |
 
-Since find 1 is open, the load no longer tries a differing replay of a step that a power cut took. `PAST_CUTS=1` puts that back.
+Since find 1 was open, these runs tried no differing replay of a step that a power cut took. The patch's load now does.
 
 ### The final code
 

@@ -38,8 +38,7 @@ that bypass the log were not written.
 ## What remains
 
 - The mark means "may have". After a power cut of a synced shard, the first unread read is marked, since no disk hears that a get began.
-- A power cut of a shard that is in memory takes any number of reads, and they come again unmarked. The producers' digests would give a bound,
-  but a rank does not have it when it joins. That was not built.
+- A power cut of a shard that is in memory takes any number of reads. They [come again, marked](bugs/a-power-cut-forgets-which-reads-were-made.md).
 - A rank can die between its get and its use of the frame. `closed_at` lets a consumer that writes files go back one read only after a crash,
   as the archiver now does (`parts9/06`).
 

@@ -1,21 +1,35 @@
-# A power cut forgets which reads were made (half open)
+# A power cut forgot which reads were made
 
 `K11`
 
 **Found by** a review (by a model) of the manual's limits against the brief.
 
-**How it shows.** With copies in memory, reads that were made before a power cut came again without `frame.repeated`. And
-a first get may skip reads that were never made, with no error.
+**How it showed.** With copies in memory, a first get after a power cut could skip reads that were never made, with no error.
+A synced shard let it skip one. And reads that were made came again without `frame.repeated`.
 
-**Cause.** Cursors reach a disk only with a checkpoint. After the cut, a rank may therefore begin anywhere.
+**Cause.** Cursors reached a disk only with a checkpoint, so after the cut a rank could begin anywhere. No synced disk heard
+that a get had begun, so the next read was taken to be in doubt.
 
-**Fixed: the marks.** No read was made whose puts were not, and the producers' digests tell which those were. Near gives that
-bound with the first delivery, and the rank has both holders keep it. After a rewind the cut is the bound. It costs one
-message, and a read that was put but not made is marked too. Nothing is marked under `"keep-first"`, since the archiver
-takes a marked read to have its earlier values. The test is `tests/runs/test_marks_after_a_power_cut.py`. The simulator
-could not check this, since its power cuts keep no digests.
+**Fix: the skip.** No read is assumed to be made. A rank may begin only at its checkpoint, past released reads, or past gets
+that a disk knows to have begun (`Cursor.traced`). That alone would refuse a reader that goes on from its own record. So where
+a rank has no checkpoints, far answers its `ConfirmLife` only once both disks have it: in the digest logs (`GetGate`), or in a
+synced shard's log. `protocol/begun.m` models this.
 
-**Open: the skip. Its fix was not tried.** Write each receipt to the digest log, and begin a get only when the last one's receipt
-would survive. That touches the usual get and its native path, and costs a sync when steps are very short.
+**Fix: the marks.** No read was made whose puts were not, and the producers' digests tell which those were. That now holds
+under `"keep-first"` too, and the archiver no longer takes such a read to have its earlier values. If those digests are gone, a
+model's reads are marked up to where its overdue checkpoint would have held the producer, and another reader's by its own
+traces. If these are gone too, all its reads are marked until a rewind or an edit.
 
-**Test.** `tests/known_issues/test_reads_after_a_power_cut.py`.
+**Cost.** Nothing for a component with checkpoints, or under `together`. Any other get waits for one sync on both holders,
+while its rows arrive, and far's Python answers it. Local medians, with one rank, tiny fields, rows that were waiting, and
+a load of 60 on 32 cores: 0.3 to 0.4 ms became 1.6 to 1.9 ms in memory, and 0.5 to 0.7 ms became 3.5 to 4.1 ms when synced.
+
+**What remains.** The get that was under way at the cut may be passed, as after any crash. A disk that is a second late is
+done without. If no disk that is left has the trace, as under `together` or after a cut under 0.6.0, a reader that goes on
+from its own record gets `UsageError`, and must begin at `next_time`.
+
+**What failed.** The first build had far's native writer answer, and near's disk follow by a tick. That kept Python out of the get,
+but would refuse such a reader whenever the cut also took far's disk, which the manual promises to survive. The model rejects bounding
+the start by the puts or by the marks, and allowing one read more than the disks know.
+
+**Test.** `tests/runs/test_skips_after_a_power_cut.py` and `test_marks_after_a_power_cut.py`.

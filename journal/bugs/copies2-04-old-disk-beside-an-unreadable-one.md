@@ -33,14 +33,20 @@ A mark is never ahead of a sound disk, so one bad disk alone recovers as before.
 | A mark in a file's name | It could be read whenever the folder can be listed. But a rename at each put breaks `cp -a` of a running broker's folder |
 | Marks in the coordinator's records | Used, but seconds late. Exact ones would send every synced step through the store |
 
-**What no evidence tells.** A copy from within the last mark's lag: one write if processes die, about a second in a real power
-cut, and 5 s and a heartbeat if only the records have a mark. What is then left is byte for byte what one lost disk and a
-slightly earlier power cut leave, and that must recover by itself. Only a third synced write before each answer would tell. That
-write would have to be the coordinator's, so no synced put could return while the seeds are away, which is one ordinary fault. And it
-moves the limit without removing it: old seeds' disks would then hide the same loss. Marks that are synced before each answer would
-double a synced put's time, and help only if the lost log's own mark survives. Neither was built.
+**A copy that is only seconds old (`K1`).** Those marks lag, so such a copy beside a lost disk still passed. Each synced epoch now
+has two other brokers as `mark_keepers`, and a put is answered only once one of them has synced a mark that reaches it. A lone copy
+waits for their word, for up to half of `lost`. The loss is then told with `DataLost`. The mark must follow the holders' syncs:
+in `protocol/mark.m`, one that is written beside them refuses a run with one bad disk. Marks through the coordinator would stop
+every synced put while the voters are away.
 
-**Cost.** For each synced write, one small message and one write to the page cache on each holder, which no put waits for. One
+That costs each synced put a round trip and a small sync, given three brokers. Local medians, with one rank, tiny fields and a
+load of 60 on 32 cores: 3.4 to 4.2 ms became 5.5 to 6.3 ms. A backup of a live synced run will also more often be told what it lacks.
+
+**Still open.** If no keeper answers within a second, or there is none, puts go on without. Keepers are chosen anew only with an
+epoch. What is left then is byte for byte what one lost disk and a slightly earlier power cut leave, and that must recover by
+itself. `tests/known_issues/test_disks.py` has that case.
+
+**Cost of the holders' marks.** For each synced write, one small message and one write to the page cache on each holder, which no put waits for. One
 more sync a second for each busy shard, and one write to the store every 5 s. Placements have two more optional fields.
 
 **Test.** `tests/runs/test_old_disk_beside_a_bad_one.py`. In the simulator, marks outlive every fault of a disk, so a mark

@@ -13,7 +13,7 @@ get.
 **Fix.** The guess stays, since a rank that will resume the input later from its own record makes the same calls as one
 that never will. But it now has an exact bound: no read was made whose puts were not. The digests on disk show which puts
 there were, and each producer shard tells its consumers (`SubscribeCursorsReply`). Where they are not known to be whole,
-as in a run of 0.4.0 or after two bad disks, the guess has no bound, as before.
+as in a run of 0.4.0 or after two bad disks, the guess still stops at [the last read at which the rank may begin](a-power-cut-forgets-which-reads-were-made.md).
 
 **Cost.** One message for each pair of shards, in each epoch.
 

@@ -29,3 +29,7 @@ none of 10 with the code that stands. A repeated read is worse than one step mor
 
 **Not built.** To wait for a later call holds a producer for as long as its consumer computes, and for ever if the two also wait for each other outside
 Gridlink. To send the cursor at once, and the thread's word after it, needs a second replicated message for each read, and a rule for a rank that dies between the two.
+
+**Built since, and not kept (`K49`).** Such a rank now sends receipts, so [a patch](../paths/credit-only-by-receipts.patch) gives credit only by those.
+But the progress thread needs the GIL. A rank that kept it after its get, as a Fortran extension in a barrier does, then held its producer: the patch's
+test passes without it, and fails with it. That is worse than one step more in memory.

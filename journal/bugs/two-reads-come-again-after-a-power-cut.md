@@ -1,4 +1,4 @@
-# Two reads come again after a power cut of a synced run (open)
+# Two reads came again after a power cut of a synced run
 
 **Found by** the simulator: seed 9110294, with `--harsh --varied`.
 
@@ -11,9 +11,11 @@ cut within that tick and its sync finds the first read in doubt, and no word of 
 
 **Why the model missed it.** `protocol/take_back.m` asks of the disks only that they mark what comes again.
 
-**Why it stays.** A get would have to wait until the disks had the receipt of the one before. For steps that are shorter
-than a tick, that is one more sync in each get, in the default mode of one machine. [A patch](../paths/a-get-waits-for-the-last-receipt.patch)
+**Fix.** A rank without checkpoints has each get's `ConfirmLife` synced, [so that none is skipped](a-power-cut-forgets-which-reads-were-made.md),
+which has the cost. That is also the receipt of the get before. Near answers it as a logged read, so a full disk does not hold it.
+
+**What failed.** [An earlier patch](../paths/a-get-waits-for-the-last-receipt.patch)
 has far sync such a `ConfirmLife`. This bug's test then passes, but `test_a_synced_backlog_is_read_while_every_disk_is_full`
 hangs: near spares only logged reads a full disk. It was not timed.
 
-**Test.** The last in `tests/simulator/test_receipts.py`, which is expected to fail.
+**Test.** The last in `tests/simulator/test_receipts.py`.

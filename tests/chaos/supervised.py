@@ -21,7 +21,10 @@ from tests.launch import runs
 
 _PATIENCE = 120
 _TEXT = runs.coupled(checkpoints=True, ranks=5, viewer=True)
-_TOGETHER = f'storage.recover = "together"\n{_TEXT}checkpoint_every = 4\n'  # for the viewer too
+_TOGETHER = 'storage.recover = "together"\n' + _TEXT.replace(
+    f"{runs.MODEL} viewer", f"env AS='gridlink view ' {runs.MODEL} viewer"
+)
+"""The model ignores those words. They let it restart alone, as Gridlink's own viewer does."""
 _READERS = [(name, rank) for name in ("ocean", "atmosphere") for rank in range(5)]
 _READERS += [("viewer", 0), ("viewer", 1)]
 

@@ -25,7 +25,7 @@ def test_beside_a_stuck_disk_and_a_lost_one_the_last_step_is_compared(begin):  #
 
 @open_bug("copies2/04")
 def test_a_disk_that_is_only_moments_old_is_not_taken_for_the_whole_shard(story):
-    """The seeds are paused, so that their records cannot hear of the last put."""
+    """The seeds are paused, so that no third broker can hear of the last put."""
     run = story(SYNCED, brokers=5)
     ocean = run.link("ocean", broker="b3")
     run.link("air", broker="b0")
