@@ -19,14 +19,14 @@ without progress give 1.
 
 ## A rank's own status
 
-A rank appends its exit status to a note in `DIR/logs`. If its command gives 0, these are crashes:
+A rank appends its exit status to a note in `DIR/exits`. If its command gives 0, these are crashes:
 
 | The note says | A crash if |
 | --- | --- |
 | It died of an exception before an orderly close, or closed during one and then failed | Always |
-| It exited with another status than 0 | The command has a pipe, or the rank had steps left. Not with `\|\| true` |
-| No status, though it closed during an exception, or never closed | The command has a pipe, or the rank had steps or its last checkpoint left |
-| Nothing, since it never joined | [All its streams have steps left](bugs/tools30-01-a-hidden-crash-before-the-join.md), and it is behind a pipe or is a model with checkpoints |
+| It exited with another status than 0 | It had steps or its last checkpoint left. Not with `\|\| true` |
+| No status, though it closed during an exception, or never closed | It never closed and is behind a pipe, or it had steps or its last checkpoint left |
+| Nothing, since it never joined | [All its streams have steps left](bugs/tools30-01-a-hidden-crash-before-the-join.md) or a checkpoint is due, and it is behind a pipe or is a model with checkpoints |
 
 "Every failing status is a crash" would be simpler, but scripts turn statuses that mean success into 0. A missing note
 says nothing, so a rank that cannot write there is judged by its brokers alone. A kill after an orderly close is not

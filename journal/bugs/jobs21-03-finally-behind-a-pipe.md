@@ -14,7 +14,7 @@ its own exit status (`client/calls/exit_note.py`). The first fix lacked the stat
 reveal, so a program that caught the error and then exited with 1 still passed. glibc's `on_exit` gives it, for C and
 Fortran too. `launch/supervision/hidden_exits.py` has [the rule](../running-finished-or-missing.md#a-ranks-own-status).
 
-**Cost.** A model that gives another status than 0 for success, behind a pipe, needs `|| true`.
+**Cost.** A model that gives another status than 0 for success, with steps left or in a run with no end, needs `|| true`.
 
 **Test.** `test_a_close_in_finally_and_a_pipe_together_hide_no_crash` and
 `test_the_status_of_a_pipe_confirms_no_close_during_an_error`, in `tests/launch/test_closes_and_crashes.py`.

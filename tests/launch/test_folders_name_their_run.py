@@ -41,9 +41,11 @@ def test_commands_for_an_old_folder_leave_the_run_at_its_addresses_alone(old, st
     assert all(broker.alive for broker in brokers)
 
 
-def test_commands_for_a_backup_leave_its_renamed_original_alone(old):
+@pytest.mark.parametrize("place", ["renamed", "moved/renamed"])
+def test_commands_for_a_backup_leave_its_renamed_original_alone(old, place):
     shutil.copytree(old.path / "disk0", backup := old.path / "backup", ignore=_sockets)
-    (old.path / "disk0").rename(folder := old.path / "renamed")
+    (old.path / "moved").mkdir()
+    (old.path / "disk0").rename(folder := old.path / place)
     seeds = ",".join(RunFolder(folder).manifest().seeds)
     brokers = [renamed(old, seeds, 0, "--name", "m0", "--dir", folder)]
     brokers += [start(old, seeds, index) for index in (1, 2)]

@@ -148,3 +148,17 @@ def test_a_lagged_reader_that_is_killed_before_its_read_at_the_end_is_restarted(
     (run.path / "air.sh").write_text(PIPED)
     job(run).result()
     assert notes(run, "air")[-1] == 200
+
+
+@pytest.mark.parametrize(
+    "command", ["sh air.sh | cat", "(python air.py || true) | cat", "sh air.sh 'a|b'"]
+)
+def test_no_bar_fails_a_rank_that_has_made_every_step_and_closed(start_run, command):
+    air, script = READER.format("pass") + "sys.exit(99)", "python air.py; test $? = 99"
+    assert "Restarting" not in output_of(start_run, air, command, script=script)[0]
+
+
+def test_a_model_that_lacks_only_its_last_checkpoint_must_join_again(start_run):
+    before, after = "assert not os.path.exists('torn')", f"t == 30 and once('torn') and {KILL}"
+    command = job(lone_model(start_run, "python ocean.py | cat", before, after))
+    assert command.wait() == 1 and "had not joined" in command.output

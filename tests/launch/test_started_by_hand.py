@@ -1,8 +1,10 @@
 """`run` does not stop the brokers under a run file's reader that the user has started."""
 
+from itertools import count
+
 import pytest
 
-from gridlink import Grid
+from gridlink import Grid, RunStopped
 from tests.harness import wait_until
 from tests.launch.test_what_counts_as_finished import job, write
 from tests.runs.stories import pair
@@ -31,3 +33,30 @@ def test_a_job_waits_for_its_last_reads_unless_it_stalls(start_run, reads):
             assert "air has stalled" in command.result()
             air.abort()
     command.result()
+
+
+def test_a_producer_that_puts_for_ever_holds_no_job(start_run):
+    run = start_run(pair(air={"command": "python air.py", "detach_on_close": True}), up=False)
+    write(run, air="with join() as link: once('up'), link.get('ocean', 0)")
+    command, times = job(run), count(0, 10)
+    wait_until((run.path / "up").exists)
+    ocean = run.join("ocean", grid=Grid.rectilinear([0, 1], [0, 1]))
+
+    def put():
+        ocean.put("out", next(times), {"x": [[0.0]]})
+
+    with pytest.raises(RunStopped), ocean:
+        wait_until(put)
+    command.result()
+
+
+def test_a_job_waits_for_a_checkpoint_after_the_last_read(start_run):
+    text = pair({"command": "python ocean.py"}, {"checkpoint_every": 20})
+    run = start_run('timeouts = { lost = "15s", stalled = "20s" }\n' + text, up=False)
+    write(run, ocean='with join(): once("up"), until("joined")')
+    command = job(run)
+    wait_until((run.path / "up").exists)
+    with run.join("air", grid=Grid.rectilinear([0, 1], [0, 1])) as air:
+        (run.path / "joined").touch()
+        assert "air has stalled" in command.result()
+        air.abort()

@@ -13,6 +13,7 @@ from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.command_status import forgives, has_pipe, is_only_python
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.cuts import ending_at
+from gridlink.config.times.periods import next_due
 from gridlink.wire import messages as m
 from gridlink.wire.status import RankStatus, Status
 
@@ -61,6 +62,10 @@ class Outcomes:
             is_due = due_at < (run.end or m.ANY) and coupling.exists(unread)
             return is_due and coupling.window(unread)[1] < end
 
+        def lacks_checkpoint(name: str) -> bool:
+            every, last = run.components[name].checkpoint_every, view.components[name].checkpoint
+            return bool(every) and next_due(every, max(last, run.begin)) <= run.end
+
         def why_missing(rank: RankStatus) -> str:
             record, outputs = (
                 view.components[rank.component],
@@ -79,7 +84,9 @@ class Outcomes:
             has_steps_left = unread or unput or (outputs and not run.end)
             suspicion = request.suspects.get(rank.component, {}).get(rank.rank, "")
             if rank.state == "closed":
-                return suspicion if has_steps_left else ""
+                have_all_exited = len(named[rank.component]) == run.components[rank.component].ranks
+                is_unsaved = have_all_exited and lacks_checkpoint(rank.component)
+                return suspicion if has_steps_left or is_unsaved else ""
             verdict.sure &= rank.state == "lost"  # Or its last words may be on their way.
             harmless = ["", "GeneratorExit", *["StepReleased"] * (not reads)]
             has_read_all = inputs and not (unread or outputs) and rank.parting != "SystemExit"
@@ -93,10 +100,9 @@ class Outcomes:
             is_short = run.end and left and (has_ended_none or max(left) >= now)
             if is_short:
                 return f"had neither closed its link nor reached t={run.end}"
-            takes_checkpoints = run.components[rank.component].checkpoint_every
-            lacks_checkpoint = takes_checkpoints and record.checkpoint < run.end
+            is_unsaved = lacks_checkpoint(rank.component)
             may_read_on = any(can_read(rank, c, past_end=True) for c in inputs)
-            return suspicion if has_steps_left or lacks_checkpoint or may_read_on else ""
+            return suspicion if has_steps_left or is_unsaved or may_read_on else ""
 
         def why_unjoined(rank: RankStatus) -> str:
             """One that finds its work done need not join, nor one that its component leaves out."""
@@ -112,7 +118,8 @@ class Outcomes:
                 reads = [can_read(rank, c) for c in wired if c.consumer == rank.component]
                 puts = [rank.outputs.get(name, 0) < run.end for name in spec.outputs]
                 must_run = has_pipe(spec.command) or bool(spec.checkpoint_every and puts)
-                is_due = must_run and rank.replaced and {*reads, *puts} == {True}
+                has_work = {*reads, *puts} == {True} or lacks_checkpoint(rank.component)
+                is_due = must_run and rank.replaced and has_work
             return "had not joined, though it had steps left" if is_due else ""
 
         joined = {rank.component for rank in status.ranks if rank.life}

@@ -3,8 +3,9 @@
 import re
 
 _ONLY_PYTHON = re.compile(r"\s*(?:exec\s+)?\S*python[\d.]*\s(?:[^|;&\n]|>&)*\s*")
-_FORGIVES = re.compile(r"\|\|\s*(?:true|:|exit\s+0|(?:test|\[)\s[^|;&\n]*)\s*$")
+_FORGIVES = re.compile(r"\|\|\s*(?:true|:|exit\s+0|(?:test|\[)\s[^|;&\n]*)\s*(?:$|\)|;\s*\})")
 _PIPE = re.compile(r"(?<![|>])\|(?!\|)")
+_QUOTED = re.compile(r"""\\.|'[^']*'|"[^"]*"|`[^`]*`|\$\([^()]*\)""")
 
 
 def is_only_python(command: str) -> bool:
@@ -18,4 +19,4 @@ def forgives(command: str) -> bool:
 
 
 def has_pipe(command: str) -> bool:
-    return bool(_PIPE.search(command))
+    return bool(_PIPE.search(_QUOTED.sub("", command)))

@@ -41,6 +41,7 @@ _TRUSTED_FOLDERS = (
     "archive-folders",
     "brokers",
     "data",
+    "exits",
     "grids",
     "inheritance",
     "lives",
@@ -336,7 +337,10 @@ class RunFolder:
         if manifest.identity is None or manifest.home is None:
             return ""
         is_new = self.path.stat().st_ino != manifest.home.inode  # Only then is a search worth it.
-        if self.data_dir("").exists() and original_of(self.path, manifest.home, search=is_new):
+        if self.data_dir("").exists() and (
+            was_rewritten(self.path, manifest.home)
+            or original_of(self.path, manifest.home, search=is_new)
+        ):
             return "an unstarted copy"
         return manifest.identity.run
 

@@ -2,7 +2,6 @@
 #include <Python.h>
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 typedef struct {
     pid_t process;
@@ -13,12 +12,7 @@ typedef struct {
 static void append(int status, void *argument) {
     Note *note = argument;
     if (note->process != getpid()) return;
-    char *slash = strrchr(note->path, '/');
-    if ((status &= 255) && slash) {
-        *slash = 0;
-        mkdir(note->path, 0700);
-        *slash = '/';
-    }
+    status &= 255;
     int file = open(note->path, O_WRONLY | O_APPEND | O_NOFOLLOW | (status ? O_CREAT : 0), 0600);
     if (file < 0) return;
     dprintf(file, " %d", status);

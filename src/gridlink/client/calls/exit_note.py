@@ -43,11 +43,14 @@ class ExitNote:
         """Whether the link has closed, and not during an exception."""
         _latest[self._path] = self
         may_be_hidden = START in os.environ and not is_only_python(command)
-        self.say(OPEN if may_be_hidden and not _is_worker() else "")
+        self._leaves_no_status = may_be_hidden and _is_worker()
+        self.say(OPEN if may_be_hidden and not self._leaves_no_status else "")
 
     def closing(self, life: int, unwinding: bool, detaches: bool) -> bool:
         """Before the brokers hear of it. False if a crash that follows might go unnoticed."""
         self.is_orderly = not unwinding
+        if self._leaves_no_status:
+            return self.is_orderly
         word = UNWINDING if unwinding else f"{DETACHING}{life}" * detaches
         return self.say(word) or self.is_orderly
 
@@ -58,7 +61,6 @@ class ExitNote:
     def say(self, word: str) -> bool:
         try:
             if word:
-                self._path.parent.mkdir(0o700, exist_ok=True)
                 self._path.touch(0o600)
                 self._path.write_text(word)
             elif self._word:
@@ -84,13 +86,17 @@ def read(folder: RunFolder, component: str, rank: int | None, start: str) -> dic
 
 
 def clear(folder: RunFolder, component: str, rank: int | None) -> None:
+    """It makes the notes' folder too, so that only supervised ranks leave any."""
+    with suppress(OSError):
+        for each in (notes := _notes(folder, component)).parent, notes:
+            each.mkdir(0o700, exist_ok=True)
     for note in _notes_of(folder, component, rank):
         with suppress(OSError):
             note.unlink()
 
 
 def _notes(folder: RunFolder, component: str) -> Path:
-    return folder.log_file(component).with_suffix(".exits")
+    return folder.path / "exits" / component
 
 
 def _notes_of(folder: RunFolder, component: str, rank: int | None) -> list[Path]:
@@ -111,8 +117,10 @@ def _note_fatal_error() -> None:
     if trace and not trace.tb_frame.f_back:
         is_an_end = isinstance(error, EndOfStream | RunStopped | StepReleased)
         for note in _latest.values():
-            if is_an_end or not note.is_orderly:
-                note.say(AT_END if is_an_end else RAISED + type(error).__name__)
+            if is_an_end or (note.is_orderly and isinstance(error, BrokenPipeError)):
+                note.say(AT_END)
+            elif not note.is_orderly:
+                note.say(RAISED + type(error).__name__)
 
 
 atexit.register(_note_fatal_error)

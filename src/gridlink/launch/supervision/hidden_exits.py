@@ -12,7 +12,8 @@ def why_crashed(ending: Ending, command: str) -> str:
         return f"had left on {ending.word.removeprefix(RAISED)}"
     if ending.word == UNWINDING and ending.status:
         return f"had left on an exception, and exited with {ending.status}"
-    return why_suspect(ending, command) if has_pipe(command) else ""
+    was_killed = ending.word == OPEN and ending.status is None
+    return why_suspect(ending, command) if was_killed and has_pipe(command) else ""
 
 
 def why_suspect(ending: Ending, command: str) -> str:

@@ -38,14 +38,20 @@ class Unlaunched:
         except Timeout:
             return now < self._moved_at + self._run.lost
         if not (live := self._live(status)):
+            if unread := self._names & {each.consumer for each in status.inputs if each.behind}:
+                log.warning("%s has unread steps, which are kept for the next job.", min(unread))
             return False
         names = {rank.component for rank in live}
         if self._positions is None:
             log.warning("Waiting for %s, which this job did not start.", ", ".join(sorted(names)))
-        if (positions := [(rank.inputs, rank.outputs) for rank in live]) != self._positions:
+        # With no end, streams among these components alone might go on for ever.
+        end, specs = self._run.end, self._run.components
+        inputs = [each for each in status.inputs if end or each.producer not in self._names]
+        positions = [each.behind for each in inputs], [(r.inputs, r.outputs) for r in live if end]
+        if positions != self._positions:
             self._positions, self._moved_at = positions, now
-        busy = names & {each.consumer for each in status.inputs if each.behind}
-        busy |= {name for name in names if self._run.components[name].outputs}
+        busy = names & {each.consumer for each in inputs if each.behind}
+        busy |= {n for n in names if specs[n].checkpoint_every or (end and specs[n].outputs)}
         if now < self._moved_at + (self._run.stalled if busy else _TO_CLOSE):
             return True
         if busy:
