@@ -276,3 +276,22 @@ Independent testers (models), who had written none of these changes, read each. 
 | Three tests of forcing, and two of OASIS | Outdated by the fixes, and as strict |
 | The script of `tools20/04` | Its lock no longer exists. The new trigger is within the same step |
 | The script of `known/12`, and `test_credit_after_a_power_cut.py` | Outdated by K9 and K10. The script is stricter, and was run: it fails on 0.6.0, and holds here |
+
+## Later fixes of 0.7.0
+
+Independent testers (models), who had written none of these changes, read each. Tests that are not named were as strict or stricter.
+
+| Test or script | Verdict |
+| --- | --- |
+| The scripts of `known/02` and `33`, and five tests of `recover` | As strict, with `--go-back`, which `voters/19` made necessary. The scripts were run in both forms |
+| The script of `lab/11` | The lead developer (a model) agreed that it waits for what was never promised: the second job's viewer stays too, so that job waits for Ctrl-C |
+| The tests of `jobs21/03` and `06` | The first covers only `detach_on_close`. The second catches the bug, but lost its bound of 5 s |
+| `test_files_that_grow.py` | Weaker than the expected failure that it replaced, whose writer kept the file open. That case is still open |
+| The lone record of `cdo daysum` | Reversed, not fixed: the input has two readings |
+| `test_a_sum_before_a_merge_may_be_of_another_variable` | Narrower, and rightly: its old input is a total |
+| The finished guest's abandoned days | Narrower: no case has `admin.rewind` on live brokers, and one no longer checks the guest's status |
+| The broken heap in a large file | It has a real file now, but takes an exit for an error |
+| The copies of a live run across a stop | Wider, but all now have checkpoints, and one `DataLost` is forgiven |
+| `core6/06` in `test_guests.py` | A little looser on where the guest begins, but it reads every step |
+| The viewer's case of `lab/04` | Reversed, soundly: the new test starts the viewer, and sees it read |
+| `tests/simulator/leaving.py` | Its author had changed the workload after failing seeds, and that hid `cuts31/03` and `05`. One check was loosened too far |

@@ -19,10 +19,10 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A large piece passed for a silent broker](a-large-piece-passed-for-silence.md)
 - [A late coordinator disowned a copy that `down` had counted](a-late-coordinator-disowned-a-copy.md)
 - [A replay that differed raised `ValueError`](a-mismatch-was-explained-from-released-pages.md)
-- [A replay that differs after a power cut is served](a-mismatching-replay-is-served.md)
+- [A replay that differed after a power cut was served](a-mismatching-replay-is-served.md)
 - [A model that gained checkpoints and `replay = "rewind"` in one edit could not join](a-model-that-gains-checkpoints-is-sent-to-the-beginning.md)
 - [A first poll, or a put on its way, completed a deadlock](a-poll-or-a-put-on-its-way-completed-a-deadlock.md)
-- [A power cut forgets which reads were made (half open)](a-power-cut-forgets-which-reads-were-made.md)
+- [A power cut forgot which reads were made](a-power-cut-forgets-which-reads-were-made.md)
 - [A put ahead was read, lost and replaced](a-put-ahead-was-read-and-lost.md)
 - [A rank that nobody read cost the run its cuts](a-rank-that-nobody-read-cost-the-run-its-cuts.md)
 - [A replaced rank that was cut off finished its poll](a-replaced-rank-finished-its-poll.md)
@@ -69,6 +69,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A replaced archiver woke, and wrote old totals](archive-27-woken-rank-spoils-totals.md)
 - [The last held record was put once more](archive-28-last-record-held-too-long.md)
 - [Under `run.end`, the archiver left out its last day in silence](archive-last-day-under-run-end.md)
+- [Copies of the monthly totals piled up once a model had ended](archive-lead-copies-of-totals-pile-up.md)
 - [A rewind took back a valid day and month of a removed input](archive21-01-a-valid-day-taken-back.md)
 - [A model's input of the same name spared a removed input's abandoned files](archive21-02-a-models-input-spared-abandoned-files.md)
 - [A return to a newer backup kept a trial's days](archive21-03-a-return-to-a-newer-backup.md)
@@ -163,6 +164,17 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A rank killed late in a recorded, C or Fortran get never received that read](clients3-01-03-work-after-the-read.md)
 - [Cells filled by "nearest" got another day's values](clients3-02-filled-cells-taken-for-land.md)
 - [Days were lost when the archiver changed its folder, and the job exited with 0](clients3-02-new-folder-loses-days.md)
+- [A short first day shifted every held mean](clients30-01-short-first-day.md)
+- [A part of a month made every put a month stale](clients30-02-part-month-at-the-end.md)
+- [CDO's mean of totals still passed for their sum](clients30-03-mean-of-totals-again.md)
+- [The usual recipe for ERA5's daily rain was refused](clients30-04-part-total-at-an-end.md)
+- [`TR` normalizations corrected areas that OASIS leaves](clients30-05-true-areas-overcorrected.md)
+- [A temperature beside CDO's sums was taken for a total](clients30-06-mean-beside-a-sum.md)
+- [Totals were blended after `cdo merge`](clients30-07-totals-after-a-merge.md)
+- [A daily climatology was held half a day late](clients30-08-held-climatology.md)
+- [A job held its last mean](clients30-09-job-held-its-last-mean.md)
+- [A broker's pause of 3 s at the stop ended a chain](clients30-11-a-pause-at-the-stop-ended-a-chain.md)
+- [Daily means by `ncra` were refused](clients30-12-means-by-ncra.md)
 - [A recording with halos could not be replayed](clients6-01-halos-refuse-a-replay.md)
 - [A replay's budget counted repeated cells twice](clients6-02-replay-counts-repeats-twice.md)
 - [A forcing or initial file on a square grid was transposed](clients6-03-square-file-transposed.md)
@@ -266,11 +278,11 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [`rewind` did not name the broker that it waited for](cuts-18-rewind-did-not-name-the-absent-broker.md)
 - [After `run.end` was raised, day 45 was still served as day 59](cuts21-01-raised-end-serves-a-guess.md)
 - [One crash at a run's end refused its repeated closing put](cuts21-02-repeated-closing-put-refused.md)
-- [A run whose closing put was a guess may keep no cut to go on from (open)](cuts21-03-finished-run-cannot-be-extended.md)
+- [A run whose closing put was a guess may keep no cut to go on from](cuts21-03-finished-run-cannot-be-extended.md)
 - [A stand-in put a period early, and deadlocked the run](cuts21-04-stand-in-puts-early.md)
 - [Dropping `replay = "rewind"` at a stop lost reads](cuts21-05-dropping-rewind-loses-reads.md)
 - [A model that puts at each step's end failed in its second job](cuts21-06-put-at-the-steps-end-not-due.md)
-- [A guest archiver that has finished keeps an abandoned history (open)](cuts21-07-finished-guest-keeps-an-abandoned-history.md)
+- [A guest archiver that has finished keeps an abandoned history](cuts21-07-finished-guest-keeps-an-abandoned-history.md)
 - [A reader that had detached and computed on was dropped from its chain](cuts21-08-detached-reader-never-started-again.md)
 - [After one model had finished, an exact model's crash rewound everything](cuts21-09-exact-crash-rewinds-everything.md)
 - [The upgrade stopped a sound chain with a `"hold"` reader](cuts21-10-upgrade-stops-a-sound-chain.md)
@@ -325,7 +337,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A consumer that gained checkpoints skipped the rest of its initial reads](edits7-05-gained-checkpoints-skip-initial-reads.md)
 - [Gaining or losing checkpoints changed what an earlier rewind kept](edits7-06-checkpoints-change-a-pending-rewind.md)
 - [Slips of the last fixes to edits and wider masks](edits8-slips-of-the-last-fixes-to-edits.md)
-- [A caught error voids `detach_on_close`](endings16-02-caught-error-voids-a-detach.md)
+- [A caught error voided `detach_on_close`](endings16-02-caught-error-voids-a-detach.md)
 - [A finished component fails a job that has recovered](endings16-03-finished-component-fails-a-recovered-job.md)
 - [A crash after a detaching close loses the replay](endings16-05-crash-after-a-detaching-close.md)
 - [A detach lets a model drop the last cut](endings16-06-detach-lets-a-model-drop-the-cut.md)
@@ -349,6 +361,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A spare does not replace a machine that is dead from the start](faults-09-node-dead-from-the-start.md)
 - [A component that had finished was started again on a lost node](finished-component-on-a-lost-node.md)
 - [A machine whose broker was given up raced the end of the run](given-up-machine-raced-the-end-of-the-run.md)
+- [A damaged heap deep in a netCDF-4 file made HDF5 loop for ever](grid-files-a-heap-deep-in-a-file.md)
 - [Polls ended a healthy run with `Deadlock`](guards21-01-false-deadlock-of-polls.md)
 - [guards21/02: a link in the run's folder kept a job from stopping](guards21-02-a-link-kept-a-job-from-stopping.md)
 - [A thread with short polls never got a turn](guards21-03-short-polls-get-no-turn.md)
@@ -401,10 +414,15 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A close in `finally` and a pipe hid a crash, and its steps were dropped](jobs21-03-finally-behind-a-pipe.md)
 - [One rare input hid a killed reader](jobs21-04-rare-input-hides-a-kill.md)
 - [A generator that had read everything failed its job](jobs21-05-generator-fails-its-job.md)
-- [Each early close under a launcher stalls the producer](jobs21-06-early-closes-stall.md)
+- [Each early close under a launcher stalled the producer](jobs21-06-early-closes-stall.md)
 - [A node's shutdown detached a reader, and the job gave 0](jobs21-07-shutdown-detaches-a-reader.md)
 - [A healthy Slurm job ended for a node that was back](jobs21-08-node-that-came-back.md)
 - [A job that had lost two voters blamed a missing spare](jobs21-09-lost-quorum-blamed-on-a-machine.md)
+- [One finished stream hid a crash before the join](jobs31-01-a-finished-stream-hid-a-crash-before-the-join.md)
+- [A bar in its command failed a model that had finished](jobs31-02-a-bar-failed-a-finished-model.md)
+- [A producer that was started by hand held the job for ever](jobs31-04-a-hand-started-producer-held-the-job.md)
+- [A reader that was started by hand was cut off before its checkpoint](jobs31-05-a-hand-started-reader-lost-its-checkpoint.md)
+- [Commands for a backup acted on an original that was moved and renamed](jobs31-06-a-backup-spoke-for-a-moved-original.md)
 - [`gridlink report` took damaged files as they were](k26-damaged-report-files.md)
 - [A job without a first coordinator, or a holder after a power cut, did not ask for a next one](k34-waits-for-a-first-coordinator.md)
 - [A broker's long turn passes for its death](k35-long-turns.md)
@@ -429,6 +447,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A full disk gave a joining model `ConfigError`](known-39-full-disk-refuses-a-component.md)
 - [The token went to whatever listened at a dead broker's port](known-46-the-token-goes-to-a-stranger.md)
 - [A starved broker was now and then never named](known-59-a-starved-broker-is-acquitted.md)
+- [A cell that no rank gives counts as masked](known-66-cell-that-no-rank-gives.md)
 - [A rank's sign was removed while its earlier life counted as running](known-75-sign-removed-too-soon.md)
 - [A full disk ended the run through its output](lab-01-full-disk-ends-the-run-through-its-log.md)
 - [A disk that another writer filled crashed the archiver](lab-02-nearly-full-disk-crashes.md)
@@ -485,6 +504,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Status froze the model time of a component that only reads](leads-14-readers-model-time.md)
 - [`drain` ended a seed whose vote was needed](leads-15-drain-takes-the-quorum.md)
 - [A consumer that had closed before a kill lost its reads in the next job](leads-16-closed-consumer-after-a-kill.md)
+- [A range of packed values masked unpacked ones](leads-17-range-left-from-packing.md)
+- [A mark in double precision was put as data](leads-18-mark-in-double-precision.md)
 - [An open mean was wrong after its lag became, or ceased to be, one period](level-01-mean-across-an-edit-of-its-lag.md)
 - [Three kinds of archive did not follow `--remask`](level-02-archives-under-a-new-coast.md)
 - [A longer mean that began with no saved put could not be read](level-03-longer-mean-with-nothing-saved.md)
@@ -514,6 +535,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A fraction was read-only on a rank without cells](methods-07-read-only-fraction.md)
 - [`conserve` deleted what a runoff map had moved](methods-08-conserve-after-a-runoff-map.md)
 - [A total was not copied between equal reduced grids](methods-09-total-between-equal-grids.md)
+- [A merge took an interpolation's rows for shares of area](methods-10-interpolation-in-a-merge.md)
 - [Near took a rank that it had dropped for dead](near-took-a-rank-that-it-dropped-for-dead.md)
 - [A get refused views that 0.4.0 filled rightly](numbers-01-whole-views-were-refused.md)
 - [`KELVIN` was refused in a Turkish locale](numbers-02-units-in-a-turkish-locale.md)
@@ -620,6 +642,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A climatology of snapshots was refused](public-10-climatology-of-snapshots.md)
 - [A steady direction of -20 was put as 340 between records](public-11-signed-directions.md)
 - [Two rivers' month was no mean of their days](public-12-month-of-two-rivers.md)
+- [Maps and means blended directions](public-13-directions-were-blended.md)
 - [A guest that died inside `attach` held the producers for `stalled`](record-02-a-guest-dies-as-it-attaches.md)
 - [A poll was held by a rank that it did not need](record-03-poll-held-by-unrelated-rank.md)
 - [A poll never learnt that its producer was dead](record-04-poll-never-learns-of-a-death.md)
@@ -645,7 +668,10 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [`next_time` stayed at an old closing put](record22-01-next-time-stays-at-an-old-closing-put.md)
 - [A model that puts at its step's end, and checkpoints more often, fails in its second job](record22-02-put-at-the-steps-end-with-frequent-checkpoints.md)
 - [`due` asked for a put that was then refused](record22-03-due-put-is-refused.md)
-- [A detached reader that is behind the cut can never join again](record22-04-detached-reader-behind-the-cut-cannot-join.md)
+- [A detached reader that is behind the cut could never join again](record22-04-detached-reader-behind-the-cut-cannot-join.md)
+- [A node that rebooted ended every broker of a Slurm job](record3-01-a-rebooted-node-ended-all-brokers.md)
+- [A machine that came back as its job finished gave 1](record3-02-a-machine-back-at-the-end-gave-1.md)
+- [A node that was lost as a Slurm job started ended the chain](record3-03-a-node-lost-at-the-start.md)
 - [A recorded rank without cells crashed at a repeated read](recording-01-rank-without-cells.md)
 - [A recording's label showed every component's env](recording-label-holds-env.md)
 - [After `recover`, a join was never answered](recover-gives-a-life-twice.md)
@@ -751,6 +777,15 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A rewind detached a component that had taken a detached one's name](tools20-09-rewind-detaches-a-namesake.md)
 - [A branch replaced an empty private folder with one that all could read](tools20-10-branch-opens-a-private-folder.md)
 - [An edit forgot what a power cut had taken](tools3-01-edit-forgets-what-a-power-cut-took.md)
+- [A crash before the join, behind a pipe, counted as a finish](tools30-01-a-hidden-crash-before-the-join.md)
+- [A command that retried its model failed a finished run](tools30-02-a-retry-failed-a-finished-run.md)
+- [A chain of `--share` jobs ended for futile jobs that were not in a row](tools30-03-futile-jobs-were-not-in-a-row.md)
+- [Commands for a backup acted on its renamed original](tools30-04-a-backup-spoke-for-its-renamed-original.md)
+- [A job without `--monthly` left abandoned days in the month's totals](tools30-05-a-month-of-an-abandoned-history.md)
+- [A restored backup kept later files if its next job had no read](tools30-06-abandoned-files-with-no-next-read.md)
+- [A kill behind a pipe, after the last put, counted as a finish](tools30-07-a-hidden-kill-at-the-last-checkpoint.md)
+- [An archiver that was killed in the last day passed as finished](tools30-08-a-hidden-kill-before-a-read-at-the-end.md)
+- [`run` stopped the brokers under an archiver that was started by hand](tools30-09-a-hand-started-archiver-was-cut-off.md)
 - [A second edit gave a model the archiver's quantity](tools4-01-second-edit-after-an-archiver.md)
 - [Saved reads were lost when kept weights were replaced](tools4-02-replaced-weights-lose-reads.md)
 - [The archiver kept a wrong factor of 0.4.0](tools4-05-wrong-factor-of-saved-steps.md)
@@ -777,7 +812,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Two leads in regridding that were no bugs](two-leads-in-regridding.md)
 - [Two places changed a model's own error](two-places-changed-a-models-own-error.md)
 - [Two ranks' lines ran together in a test](two-ranks-lines-ran-together-in-a-test.md)
-- [Two reads come again after a power cut of a synced run (open)](two-reads-come-again-after-a-power-cut.md)
+- [Two reads came again after a power cut of a synced run](two-reads-come-again-after-a-power-cut.md)
 - [A stand-in could not rejoin with other fields, files or readers](user-01-stand-in-locked-out.md)
 - [A stand-in's later jobs dropped values under the first job's mask](user-02-stand-in-drops-values.md)
 - [A detached viewer ended the run, and every later job](user-03-detached-viewer-ended-the-run.md)
@@ -890,7 +925,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A leftover voter undid a restore](voters-16-a-leftover-voter-undid-a-restore.md)
 - [One flipped bit in voters.json failed every job](voters-17-one-bit-of-voters-json.md)
 - [`recover` from a voter that had missed a join lost a producer's steps](voters-18-recover-from-a-voter-that-missed-a-join.md)
-- [`recover` from a voter that was cut off goes back without being asked](voters-19-recover-from-a-voter-that-was-cut-off.md)
+- [`recover` from a voter that was cut off went back without being asked](voters-19-recover-from-a-voter-that-was-cut-off.md)
 - [A voter that is lost while a sound one's seat changes hands takes the quorum with it](voters-20-a-loss-while-a-seat-changes-hands.md)
 - [Servicing machines in turn left a seat empty](voters21-01-a-rolling-drain-left-a-seat-empty.md)
 - [A sound voter lost its seat to a machine that could not vote](voters21-02-a-seat-for-a-machine-that-cannot-vote.md)
