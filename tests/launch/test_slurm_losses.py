@@ -37,6 +37,13 @@ FINISH = """
     while squeue --noheader --states=running | grep -q .; do sleep 0.1; done
     exit
 """
+REBOOT = """
+    while ip netns pids node6 | grep -q .; do sleep 0.1; done
+    ip link set port6 master switch
+    nsenter --net=/run/netns/node6 unshare --uts --pid --fork --mount-proc \
+        bash -c 'hostname node6; slurmd -b -D & wait' >node6.log 2>&1 &
+    until grep -qi aborting run/logs/srun.brokers.log; do sleep 0.1; done
+"""
 RECOVERIES = pytest.mark.parametrize("recover", ["", 'storage.recover = "together"\n'])
 
 
@@ -96,15 +103,32 @@ def test_a_node_that_reboots_ends_no_other_node_s_broker(at_step_6, submit, monk
     """Slurm keeps such a node in the job, and srun aborts each step that it finds missing there."""
     monkeypatch.setenv("RETURN_TO_SERVICE", "2")
     run = at_step_6(recover)
-    reboot = """
-        while ip netns pids node6 | grep -q .; do sleep 0.1; done
-        ip link set port6 master switch
-        nsenter --net=/run/netns/node6 unshare --uts --pid --fork --mount-proc \
-            bash -c 'hostname node6; slurmd -b -D & wait' >node6.log 2>&1 &
-        until grep -qi aborting run/logs/srun.brokers.log; do sleep 0.1; done
-    """
-    submit(run, nodes=6, spares=3, steer=SETTLED + lose("node6") + reboot + FINISH).result()
+    submit(run, nodes=6, spares=3, steer=SETTLED + lose("node6") + REBOOT + FINISH).result()
     require_finished_in_one_job(run)
+    assert all(reads(run, name) == EVERY_STEP for name in ("ocean", "atmosphere"))
+
+
+def test_the_brokers_of_an_aborted_step_start_again_in_place(at_step_6, submit, monkeypatch):  # noqa: F811
+    """Five nodes share one step here, as neighbours do in a large job."""
+    monkeypatch.setenv("RETURN_TO_SERVICE", "2")
+    run = at_step_6(lost="60s")
+    (run.path / "large.py").write_text(
+        "import runpy; from gridlink.launch.slurm import allocation\n"
+        "allocation._MOST_STEPS = 1; runpy.run_module('gridlink', run_name='__main__')"
+    )
+    within = "sed -i 's/^gridlink run/python large.py run/' chain.sbatch;"
+    steer = f"""{SETTLED} cp -r run/brokers before {lose("node6")} {REBOOT}
+        for card in b{{1..4}}.json; do
+            while cmp -s {{before,run/brokers}}/$card; do
+                squeue --noheader --jobs=1 --states=running | grep -q . || exit
+                sleep 0.1
+            done
+        done
+        {FINISH}
+    """
+    submit(run, nodes=6, spares=3, within=within, steer=steer).result()
+    require_finished_in_one_job(run)
+    assert [run.folder.card(f"b{n}").machine for n in range(5)] == [f"node{n}" for n in range(1, 6)]
     assert all(reads(run, name) == EVERY_STEP for name in ("ocean", "atmosphere"))
 
 
@@ -124,6 +148,33 @@ def test_spares_replace_both_holders_of_a_shard(at_step_6, submit):  # noqa: F81
     require_finished_in_one_job(run)
     assert output(run).count("Every component starts again") == 1
     assert reads(run, "ocean")[-8:] == [*range(4, 12)] and reads(run, "ocean").count(3) == 1
+
+
+@RECOVERIES
+def test_a_chain_outlives_both_holders_of_a_shard_that_are_lost_as_a_job_stops(
+    start_run,
+    submit,  # noqa: F811
+    monkeypatch,
+    recover,
+):
+    """A stop waits for the folder's lock, which is held here until the nodes are gone."""
+    monkeypatch.setenv("NODES", "6")
+    run = start_run(recover + coupled(True, 4).replace("60s", "20s"), up=False)
+    (run.path / "hold-ocean-6").touch()
+    holder = "import fcntl, time; fcntl.lockf(f := open('run/launch.lock', 'a'), fcntl.LOCK_EX)"
+    steer = f"""{SETTLED} {PAIRS}
+        pair=$(pairs | grep -vm1 node1)
+        python -c "{holder}; open('locked', 'w'); time.sleep(999)" &
+        until [ -e locked ]; do sleep 0.1; done
+        rm hold-*
+        until grep -q -- "->.*:$(stat --format=%i run/launch.lock) " /proc/locks; do sleep 0.1; done
+        {lose("$pair")} kill $!
+        {said("Submitted batch job 2")}
+        scontrol update nodename=${{pair/ /,}} state=down reason=test
+    """
+    submit(run, nodes=6, spares=3, steer=steer).result()
+    assert "Submitted batch job 2" in output(run), output(run)
+    assert "All components finished" in (run.path / "slurm-2.out").read_text()
 
 
 def test_puts_that_cannot_be_replayed_outlive_both_their_holders(start_run, submit):  # noqa: F811

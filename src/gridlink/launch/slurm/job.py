@@ -16,6 +16,7 @@ from collections.abc import Collection, Sequence
 from contextlib import suppress
 from functools import cached_property
 from itertools import groupby
+from typing import NamedTuple
 
 from gridlink.client.net.discovery import ONE_RANK
 from gridlink.errors import ConfigError, GridlinkError
@@ -34,6 +35,7 @@ _OF_THE_FIRST_GROUP = (
 )
 _ANY_STEP = ("--mem=0", "--export=ALL")
 """With --mem=0 a step may use the job's memory, and takes none of it from the other steps."""
+_SERVICE = "gridlink.service"
 _RUNNING = re.compile(r"(?:RUNNING|RESIZING) (\S+) (\d+) (\S+)")
 _NO_PLUGIN = r"\bMpiDefault = (none|\(null\))"
 """As old and new releases of Slurm print it."""
@@ -56,6 +58,17 @@ def _names_a_step() -> bool:
     """The highest ids are those of the batch script and of salloc's shell."""
     step = os.environ.get("SLURM_STEP_ID")
     return step is not None and int(step) < 0xFFFFFFF0
+
+
+class Standing(NamedTuple):
+    is_batch: bool
+    is_current: bool
+    """A task that was cut off may live on after the job has started again."""
+    may_requeue: bool
+    is_running: bool
+    has_failed: bool
+    """And is ending. Slurm gives no reason for the end of a job that was cancelled."""
+    was_signalled: bool
 
 
 class Job:
@@ -135,22 +148,31 @@ class Job:
         except GridlinkError:  # Slurm forgets a job some minutes after its end.
             return True
 
-    def is_first_node_down(self) -> bool:
-        state = _ask("sinfo", "--all", "--noheader", f"--nodes={self.nodes[0]}", "--format=%T")
-        return state[0].startswith("down")
+    def first_node(self) -> tuple[str, str]:
+        """Its state, and the address of its slurmd."""
+        fields = f"--nodes={self.nodes[0]}", "--Format=statelong:40,nodeaddr:260,port:10"
+        state, host, port = _ask("sinfo", "--all", "--noheader", *fields)[:3]
+        return state, f"{host}:{port}"
+
+    def standing(self) -> Standing:
+        fields = "--Format=state:20,batchflag:5,restartcnt:10,requeue:5,reason:40;,exit_code:12"
+        said, _, code = " ".join(_ask(*self._squeue, fields)).partition(";")
+        state, batch, restarts, may_requeue, reason = said.split()[:5]
+        return Standing(
+            is_batch=batch == "1",
+            is_current=restarts == os.environ.get("SLURM_RESTART_COUNT", "0"),
+            may_requeue=may_requeue == "1",
+            is_running=state == "RUNNING",
+            has_failed=state == "COMPLETING" and reason != "None",
+            was_signalled=tells_of_signal(code),
+        )
 
     def requeue(self) -> None:
-        """Or cancel a batch job that forbids it. One that is ending must have failed.
-
-        A task that was cut off may get here after the job has started again, hence the count.
-        """
-        fields = "--Format=state:20,batchflag:5,restartcnt:10,requeue:5,reason:40"
-        state, *facts, may_requeue, reason = _ask(*self._squeue, fields)[:5]
-        is_wanted = state == "RUNNING" or (state == "COMPLETING" and reason != "None")
-        if not is_wanted or facts != ["1", os.environ.get("SLURM_RESTART_COUNT", "0")]:
-            return
-        command = ("scontrol", "requeue") if may_requeue == "1" else ("scancel",)
-        _ask(*command, self._id, answers=False)
+        """Or cancel a batch job that forbids it. One that is ending must have failed."""
+        now = self.standing()
+        if now.is_batch and now.is_current and (now.is_running or now.has_failed):
+            command = ("scontrol", "requeue") if now.may_requeue else ("scancel",)
+            _ask(*command, self._id, answers=False)
 
     def has_gpus(self, group: Group, field: str) -> bool:
         said = " ".join(_ask(*self._squeue, f"--Format=jobid:20:,tres-per-{field}:200;"))
@@ -177,7 +199,13 @@ class Job:
         return " ".join(_ask("scontrol", "show", "config"))
 
     def service(
-        self, nodes: Sequence[str], tasks: int, module: str, *words: str, as_one: bool = True
+        self,
+        nodes: Sequence[str],
+        tasks: int,
+        module: str,
+        *words: str,
+        as_one: bool = True,
+        name: str = _SERVICE,
     ) -> list[str]:
         """A step of Gridlink's own, which takes no CPUs and is deaf to requests for a checkpoint.
 
@@ -192,16 +220,19 @@ class Job:
             f"--kill-on-bad-exit={as_one:d}",
             *shell('trap "" USR1 USR2; exec "$@"'),
             *("sh", sys.executable, "-P", "-m", module, *words),
+            name=name,
         )
 
-    def _everywhere(self, nodes: Sequence[str], tasks: int, *words: str) -> list[str]:
+    def _everywhere(
+        self, nodes: Sequence[str], tasks: int, *words: str, name: str = _SERVICE
+    ) -> list[str]:
         """One step, with a part for each group. Its first tasks are on the nodes, in order."""
         parts: list[str] = []
         for group, members in groupby(nodes, self.group_of.__getitem__):
             own = list(members)
             extra = tasks - len(nodes) if own[-1] == nodes[-1] else 0
             parts += [
-                *(":", *group.options, *_ANY_STEP, "--job-name=gridlink.service", "--label"),
+                *(":", *group.options, *_ANY_STEP, f"--job-name={name}", "--label"),
                 *("--overlap", "--overcommit", "--cpu-bind=none"),
                 *(f"--nodes={len(own)}", f"--ntasks={len(own) + extra}"),
                 *([] if nodes == self._given else [f"--nodelist={','.join(own)}"]),
@@ -324,6 +355,14 @@ def seconds_left(text: str) -> float:
         return float("inf")
     days, hours, minutes, seconds = (int(part or 0) for part in match.groups())
     return ((days * 24 + hours) * 60 + minutes) * 60 + seconds
+
+
+def tells_of_signal(exit_code: str) -> bool:
+    """Old releases of Slurm print the status of wait(2), and new ones `status:signal`."""
+    if not (match := re.match(r"\s*(\d+)(?::(\d+))?", exit_code)):
+        return False
+    status, signal = map(int, match.groups()) if match[2] else divmod(int(match[1]), 256)
+    return signal > 0 or status > 128
 
 
 def _hostnames(nodes: str) -> list[str]:

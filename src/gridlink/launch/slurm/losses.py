@@ -30,6 +30,8 @@ log = logging.getLogger(__name__)
 _LISTEN_SECONDS = 0.25
 _RESTART_SECONDS = 3.0
 """In which a broker that has crashed is back, if its node is."""
+_RESPITE = 20.0
+"""In which a new step's broker serves."""
 
 
 class Move(NamedTuple):
@@ -45,6 +47,10 @@ class Losses:
         self._notes = NodeNotes(folder)
         self.removed: set[str] = set()
         """The nodes that Slurm has taken from the job."""
+        self.shared_steps: list[set[str]] = []
+        """The nodes of each step of brokers that has several."""
+        self._respite: dict[str, float] = {}
+        """Until when a node that may only have lost its step is not given up."""
         self._homes: dict[str, str] = {}
         """By broker, the node that runs it, or is about to."""
         self._absent: list[Absence] = []
@@ -103,6 +109,21 @@ class Losses:
         while self._hindrance(0) and not self._stopping.wait(_LISTEN_SECONDS):
             pass
 
+    def second_chances(self) -> Iterator[tuple[str, list[str]]]:
+        """The nodes whose brokers are to start again in place, each in a step of its own.
+
+        srun aborts a step when one of its nodes reboots, so the others may well be sound.
+        """
+        if not (missing := self._missing()):
+            return
+        serving = set(self._homes.values()) - missing.keys()
+        for step in [step for step in self.shared_steps if step.isdisjoint(serving)]:
+            self.shared_steps.remove(step)
+            for node in sorted(step.intersection(missing) - self.removed):
+                if brokers := [name for name, home in self._homes.items() if home == node]:
+                    self._respite[node] = time.monotonic() + min(_RESPITE, self._patience / 2)
+                    yield node, brokers
+
     def moves(self) -> Iterator[Move]:
         if self._left:  # A node that has started another broker is back, and has kept its ranks.
             new = (card for card in self._folder.cards() if card.life not in self._moved)
@@ -112,6 +133,8 @@ class Losses:
         for node, absences in sorted(self._missing().items()):
             lives, is_removed = {each.card.life for each in absences}, node in self.removed
             if node == self._job.nodes[0] or not (is_removed or lives & self._offered):
+                continue
+            if not is_removed and self._may_be_sound(node, absences):
                 continue
             is_dead = is_removed or lives <= self._dead
             is_due = is_dead or any(each.seconds >= self._patience for each in absences)
@@ -152,6 +175,12 @@ class Losses:
             if each.needed and each.seconds >= patience:
                 return f"{text}, {each.card.machine}, whose broker has not been replaced"
         return ""
+
+    def _may_be_sound(self, node: str, absences: list[Absence]) -> bool:
+        """The brokers of an aborted step do not all go missing in the same instant."""
+        if any(node in step for step in self.shared_steps):
+            return all(each.seconds < _RESTART_SECONDS for each in absences)
+        return time.monotonic() < self._respite.get(node, 0)
 
     def _move(self, node: str, is_due: bool) -> Move | None:
         """Ranks that double up slow the whole job, so they do only once the node is given up."""

@@ -1,7 +1,6 @@
 """A task of one of the brokers' job steps. It keeps one broker running on its node."""
 
 import os
-import random
 import socket
 import sys
 import threading
@@ -23,16 +22,13 @@ from gridlink.launch.broker_config import (
     split_address,
 )
 from gridlink.launch.broker_process import BrokerProcess
-from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.node_notes import NodeNotes, measure_memory
+from gridlink.launch.slurm.witness import FirstNode
 from gridlink.launch.supervisor import TICK, on_stop_signals
-from gridlink.util.logs import open_log
 from gridlink.wire.folder import RunFolder, scheduler_job
 
 _KNOCK_SECONDS = 2.0
 _RAREST_LOOK = 60.0
-_WITNESSES = 3
-"""So many nodes look why a job ends that has not stopped its run."""
 _GRACE = 20.0
 """For the ranks' own 10 s, and then `down`. By default, Slurm's SIGKILL comes after 30 s."""
 
@@ -47,6 +43,8 @@ class Orders(Struct, kw_only=True):
     """The place of the step's first node among the job's."""
     is_heir: bool = False
     """Whether it takes them over from a lost node."""
+    is_retry: bool = False
+    """Whether its node may be lost, or only its last step."""
 
 
 def keep_broker(folder: RunFolder, orders: Orders) -> None:
@@ -56,6 +54,8 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
     node, is_first_here = orders.node + place, task == place and not orders.is_heir
     is_seed, seed = is_first_here and not node, folder.manifest().seeds[0]
     first_node, port = split_address(seed)
+    if orders.is_retry and is_silent(seed, _KNOCK_SECONDS):  # Its lock would keep an heir out.
+        raise GridlinkError(f"This node cannot reach {seed}, and so starts no broker.")
     config = BrokerConfig(
         name=orders.brokers[task],
         machine=socket.gethostname(),
@@ -69,8 +69,9 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
         grace=_GRACE,
     )
     if is_first_here:
-        for job in (_note_memory, _mind_first_node) if node else (_note_memory,):
-            threading.Thread(target=job, args=(folder, node), daemon=True).start()
+        threading.Thread(target=_note_memory, args=(folder, node), daemon=True).start()
+    if is_first_here and node:
+        threading.Thread(target=lambda: FirstNode(folder).mind(), daemon=True).start()
     signals: list[int] = []
 
     def wanted() -> bool:
@@ -84,8 +85,6 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
             renamed = msgspec.structs.replace(config, name=_unused_name(folder))
             print(f"Broker {config.name} cannot go on here. {renamed.name} does.", flush=True)
             _keep(folder, renamed, wanted, dispensable=False)
-        if signals and 0 < node <= _WITNESSES and not folder.stopped_file.exists():
-            _requeue_if_beheaded(folder)
 
 
 def _keep(
@@ -135,50 +134,6 @@ def _note_memory(folder: RunFolder, node: int) -> None:
                 NodeNotes(folder).note_memory(node, memory)
                 noted = memory.used
         time.sleep(rest := min(1.05 * rest, _RAREST_LOOK))
-
-
-def _mind_first_node(folder: RunFolder, node: int) -> None:
-    """Under --no-kill, Slurm lets a job idle on without the node that ran its script.
-
-    However many they are, the nodes together knock, or ask Slurm, about once a second.
-    """
-    job, manifest = Job(), folder.manifest()
-    while True:
-        time.sleep(random.uniform(0, 2 * len(job.nodes)))
-        try:
-            socket.create_connection(split_address(manifest.seeds[0]), _KNOCK_SECONDS).close()
-        except OSError:
-            with suppress(GridlinkError, OSError):
-                if _is_headless(job, folder, node) and not folder.stopped_file.exists():
-                    _requeue(job, folder)
-
-
-def _requeue_if_beheaded(folder: RunFolder) -> None:
-    """A first node that is set down, or shuts down, ends the job by killing its script."""
-    job = Job()
-    with suppress(GridlinkError, OSError):
-        if job.is_first_node_down() or is_silent(folder.manifest().seeds[0], _KNOCK_SECONDS):
-            _requeue(job, folder)
-
-
-def _requeue(job: Job, folder: RunFolder) -> None:
-    with open(open_log(folder.log_file("srun.brokers")), "a") as log:
-        print(f"{job.nodes[0]} is lost, with the job's script.", file=log)
-    job.requeue()
-
-
-def _is_headless(job: Job, folder: RunFolder, node: int) -> bool:
-    """It may be this node that is cut off, so the supervisor is asked by way of the folder."""
-    manifest, question = folder.manifest(), NodeNotes(folder).question(node)
-    question.touch()
-    for _ in range(max(2, round(manifest.run.lost / _KNOCK_SECONDS))):
-        if job.nodes[0] not in job.what_is_left()[1]:
-            return True
-        if not (is_silent(manifest.seeds[0], _KNOCK_SECONDS) and question.exists()):
-            return False
-        if not locks.supervised(folder):
-            break
-    return True
 
 
 if __name__ == "__main__":

@@ -48,9 +48,9 @@ class NodeNotes:
             return msgspec.json.decode((self._path / f"{node}.json").read_bytes(), type=Memory)
         return None
 
-    def question(self, node: int) -> Path:
+    def question(self, asker: str) -> Path:
         """Whether the supervisor lives, which answers by removing the file."""
-        return self._path / "asking" / str(node)
+        return self._path / "asking" / asker
 
     def answer(self) -> None:
         for question in (self._path / "asking").glob("*"):

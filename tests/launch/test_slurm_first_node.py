@@ -1,0 +1,71 @@
+"""The loss of the node that runs a job's script requeues the job, and no `scancel` does."""
+
+import pytest
+
+from gridlink.launch.slurm.job import tells_of_signal
+from tests.launch.test_slurm import submit  # noqa: F401
+from tests.launch.test_slurm_losses import at_step_6, lose  # noqa: F401
+from tests.launch.test_slurm_spares import AT_STEP_6
+
+# ruff: noqa: F811
+
+VERDICT = """
+    until scontrol show job 1 | tee verdict | grep -Eq 'Restarts=1|=(FAILED|CANCELLED|COMPLETED)'
+    do sleep 0.1; done
+    scontrol show job 1 > verdict
+    exit
+"""
+
+
+def terminate(*names):
+    """Those of the first node's programs that have these names."""
+    return f"""
+        for pid in $(ip netns pids node1); do
+            grep -Eqsx '{"|".join(names)}' /proc/$pid/comm && kill $pid
+        done
+    """
+
+
+def was_requeued(run):
+    return "Restarts=0" not in (run.path / "verdict").read_text()
+
+
+def test_a_shutdown_requeues_the_job_though_each_srun_has_killed_its_step(at_step_6, submit):
+    run, linger = at_step_6(lost="6s"), "sed -i '/^status=/a sleep 999' chain.sbatch;"
+    steer = f"""{AT_STEP_6} {terminate("srun")}
+        while squeue --steps --format=%j | grep -q gridlink.service; do sleep 0.1; done
+        {lose("node1")} {VERDICT}
+    """
+    submit(run, no_kill=True, within=linger, steer=steer).result()
+    assert was_requeued(run)
+
+
+def test_so_does_a_slow_one_that_ends_the_script_first(at_step_6, submit):
+    steer = f"""{AT_STEP_6} {terminate("slurm_script", "srun")}
+        while squeue --noheader --states=running | grep -q .; do sleep 0.1; done
+        {terminate("slurmd")} {VERDICT}
+    """
+    submit(run := at_step_6(), no_kill=True, steer=steer).result()
+    assert was_requeued(run)
+
+
+def test_so_does_a_loss_after_the_run_has_stopped(at_step_6, submit):
+    linger = "sed -i '/^status=/a touch over; sleep 999' chain.sbatch; rm hold-*;"
+    steer = f"until [ -e over ]; do sleep 0.1; done {lose('node1')} {VERDICT}"
+    submit(run := at_step_6(lost="6s"), no_kill=True, within=linger, steer=steer).result()
+    assert was_requeued(run)
+
+
+@pytest.mark.parametrize(
+    "options",
+    ["", "--full", "--batch", "-s TERM", "-s TERM --full", "-s TERM --batch", "-s KILL --batch"],
+)
+def test_no_scancel_requeues_a_job(at_step_6, submit, options):
+    steer = f"{AT_STEP_6}\n scancel {options} 1 {VERDICT}"
+    submit(run := at_step_6(), no_kill=True, steer=steer).result()
+    assert not was_requeued(run)
+
+
+def test_exit_codes_of_old_and_new_releases():
+    assert all(map(tells_of_signal, ["15", "36608", "0:15", "143:0 RUNNING"]))
+    assert not any(map(tells_of_signal, ["", "0", "256", "19200", "1:0", "75:0"]))
