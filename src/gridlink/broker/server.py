@@ -196,6 +196,7 @@ class Server:
             kept=self._kept,
             free_memory=lambda: free_memory() / max(1, len(self._manifest.local)),
         )
+        self.poller.amid_long_turn = self.node.show_life
 
     @property
     def _hello(self) -> Hello:

@@ -126,6 +126,10 @@ class Candidate:
         self._alarm.cancel()
         self._abdicate()
 
+    def show_life(self) -> None:
+        if self.coordinator:
+            self._send_pulses()
+
     def refer(self, leader: int | None) -> None:
         """This seed's own broker follows the seed in that place."""
         if leader is not None:

@@ -67,6 +67,11 @@ class FailureDetector:
         self._watched = watched
         return uneasy
 
+    def show_life(self) -> None:
+        for state in self._watched.values():
+            if state.peer:
+                state.peer.send(m.Alive(self._context.me.life, _SELDOM * TICK))
+
     def heard(self, life: int, next_in: float = 0.0) -> None:
         if state := self._watched.get(life):
             state.silent, state.heard_at = 0, self._context.env.now()

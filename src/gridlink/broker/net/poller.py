@@ -21,9 +21,12 @@ from itertools import count
 from select import EPOLLET, EPOLLIN, EPOLLONESHOT, epoll
 from typing import Any, Protocol
 
+from gridlink.util.sign_of_life import this_thread
+
 log = logging.getLogger(__name__)
 
 Action = Callable[[], None]
+_SIGN_EVERY = 0.2
 _MOST_EVENTS = 256
 _MOST_ROUNDS = 8
 """Of actions that make others due. Any more wait until the sockets have been looked at."""
@@ -75,6 +78,9 @@ class Poller:
         self.flush_soon = self._unflushed.append
         self.begin_turn: list[Callable[[], object]] = []
         """Each takes in what some native threads have done."""
+        self.amid_long_turn: Action = lambda: None
+        """It may only send."""
+        self._next_sign = 0.0
 
     def add(self, descriptor: int, socket: Socket) -> None:
         self._sockets[descriptor] = socket
@@ -117,10 +123,14 @@ class Poller:
 
     def call(self, action: Action) -> None:
         """From any thread, outside a turn."""
-        self._take_turns([(_Reader(action), None)])
+        before, this_thread.give = this_thread.give, self._give_sign
+        try:
+            self._take_turns([(_Reader(action), None)])
+        finally:
+            this_thread.give = before
 
     def run(self) -> None:
-        timers = self._timers
+        timers, this_thread.give = self._timers, self._give_sign
         while not self._stopped:
             self._wakes_at = float("inf")  # A timer that is set meanwhile wakes this thread.
             self._wakes_at = timers[0][0] if timers else time.monotonic() + 1
@@ -141,7 +151,15 @@ class Poller:
             self._stopped = True
             return list(self._sockets.values())
 
+    def _give_sign(self) -> None:
+        """What the turn has queued goes out too, as it may whenever another thread flushes."""
+        if (now := time.monotonic()) >= self._next_sign:
+            self._next_sign = now + _SIGN_EVERY
+            self.amid_long_turn()
+            self._flush()
+
     def _serve_shared(self) -> None:
+        this_thread.give = self._give_sign
         while not self._stopped:
             self._take_turns(self._read(self._shared, -1, 1))
 
