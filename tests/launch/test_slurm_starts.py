@@ -4,7 +4,7 @@ import pytest
 
 from tests.launch.runs import coupled
 from tests.launch.test_slurm import submit  # noqa: F401
-from tests.launch.test_slurm_losses import lose, output, said
+from tests.launch.test_slurm_losses import REBOOT, lose, output, said
 
 HELD_ON_NODE_3 = """
 import pathlib, signal, socket, sys
@@ -23,3 +23,23 @@ def test_the_chain_goes_on_if_a_node_dies_as_a_step_starts(start_run, submit, st
     steer += said("Submitted batch job 2") + "exit"
     submit(run, spares=1, within=f"PYTHONPATH={run.path}", steer=steer).result(280)
     assert "may have lost a node" in output(run) and "Submitted batch job 2" in output(run)
+
+
+_NOTICED = {
+    "down": "scontrol update nodename=node3 state=down reason=health\n",
+    "reboot": REBOOT.replace("6", "3").partition("until grep")[0],
+}
+
+
+@pytest.mark.timeout(400)
+@pytest.mark.parametrize(
+    ("step", "fate"), [("networks", "reboot"), ("node", "reboot"), ("node", "down")]
+)
+def test_so_it_does_if_srun_notices(start_run, submit, monkeypatch, step, fate):  # noqa: F811
+    monkeypatch.setenv("RETURN_TO_SERVICE", "2")
+    run = start_run(coupled(True, 4).replace("60s", "5s"), up=False)
+    (run.path / "sitecustomize.py").write_text(HELD_ON_NODE_3.format(step))
+    steer = f"until [ -e starting ]; do sleep 0.1; done {lose('node3')} {_NOTICED[fate]}"
+    steer += said("Submitted batch job 2") + "exit"
+    submit(run, spares=1, within=f"PYTHONPATH={run.path}", steer=steer).result(280)
+    assert "lost a node" in output(run) and "Submitted batch job 2" in output(run)

@@ -336,6 +336,11 @@ def unreached(words: str) -> set[str]:
     return set(re.findall(r"Task launch for \S+ failed on node (\S+):", words))
 
 
+def has_failed_by_itself(words: str) -> bool:
+    """Whether srun tells of a task's own error. For a lost node, its words vary."""
+    return any(0 < int(code) <= 128 for code in re.findall(r"Exited with exit code (\d+)", words))
+
+
 def groups_of(hostlists: Sequence[str]) -> list[list[str]]:
     """Each of Slurm's lists, such as `nid[001-004]`, as its names. A site may have thousands."""
     names = " ".join(_hostnames(",_,".join(hostlists))) if hostlists else ""

@@ -23,7 +23,8 @@ import psutil
 from msgspec import Struct
 
 from gridlink.errors import ConfigError, GridlinkError, Timeout
-from gridlink.launch.slurm.job import Job
+from gridlink.launch.crash_report import MachineLost
+from gridlink.launch.slurm.job import Job, has_failed_by_itself
 
 _STEP_SECONDS = 120.0
 _DIAL_SECONDS = 3.0
@@ -79,6 +80,8 @@ def survey(job: Job, switches: dict[str, str] | None = None) -> list[Network]:
                 hear(diallers, others)
     if len(said) < len(others):
         words = "".join(complaints[:20])
+        if offer and not has_failed_by_itself("".join(complaints)):
+            raise MachineLost(f"The job may have lost a node. srun says:\n{words}")
         raise GridlinkError(f"Gridlink could not start on the job's nodes:\n{words}")
     networks = msgspec.json.decode(offer, type=_Offer).networks
     for node, words in said:
