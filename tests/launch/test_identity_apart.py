@@ -9,7 +9,7 @@ import pytest
 import gridlink
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
-from tests.harness import PATIENCE, gridlink_command, results, wait_until
+from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
 from tests.launch.runs import HOSTS, coupled, free_seeds, start_machine, token_file
 from tests.runs.stories import GRID, pair, read, values
 from tests.runs.test_identity import contents
@@ -98,6 +98,24 @@ def test_a_new_run_gives_a_late_machine_as_long_as_a_late_rank(start_run):
     early = [start_machine(run, seeds, index, f"{index}/4", "--restarts", 0) for index in range(3)]
     wait_until(lambda: early[0].output.count("has not come") > 1)
     results([*early, start_machine(run, seeds, 3, "3/4")])
+
+
+def test_status_names_the_machine_that_a_new_run_waits_for(start_run):
+    run, seeds = start_run(coupled().replace('"60s"', '"8s"'), up=False), free_seeds()
+    early = [start_machine(run, seeds, index, f"{index}/4") for index in range(3)]
+    wait_until(lambda: "has not come" in early[0].output)
+    said = " ".join(cli("status", "--dir", run.path / "disk0").stdout.split())
+    assert "--share 3/4 has not come" in said and "Nobody is held up" not in said
+
+
+def test_a_machine_that_cannot_write_as_it_starts_names_the_file(start_run):
+    run = start_run(coupled(), up=False)
+    command = gridlink_command(
+        *("broker", run.file, "--dir", run.path / "disk0", "--seeds", free_seeds()),
+        *("--token-file", token_file(run), "--machine", "m0", "--share", "0/3"),
+    )
+    done = subprocess.run(["prlimit", "--fsize=0", *command], capture_output=True, text=True)
+    assert done.returncode == 1 and f"File too large: '{run.path}/disk0/" in done.stderr
 
 
 def test_a_seed_starts_no_etcd_on_the_disk_of_another_run(start_run):

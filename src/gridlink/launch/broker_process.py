@@ -32,7 +32,7 @@ class BrokerProcess:
             while folder.card(config.name) == before:
                 if (status := self._process.poll()) is not None:
                     if status == os.EX_CONFIG or starts == local.STARTS:
-                        words = tail(self._log)
+                        words = tail(self._log) or f"{self._log} is empty. Its disk may be full."
                         raise GridlinkError(f"Broker {config.name} did not start:\n{words}")
                     self._process, starts = self._start(), starts + 1
                 time.sleep(0.02)

@@ -14,9 +14,11 @@ def write_whole(path: Path, content: bytes, mode: int = 0o600) -> None:
             file.flush()
             os.fsync(file.fileno())
         draft.replace(path)
-    except OSError:  # Those who outwait a full disk would fill it with drafts.
-        with suppress(OSError):
+    except OSError as error:
+        with suppress(OSError):  # Those who outwait a full disk would fill it with drafts.
             draft.unlink()
+        if error.errno:
+            error.filename = error.filename or str(path)
         raise
     sync_folder(path.parent)
 

@@ -8,6 +8,8 @@ has shown its disk. A leftover disk looks just the same, so only `gridlink recov
 import logging
 from typing import Any
 
+from msgspec.structs import replace
+
 from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.recovery.rebuilding import Rebuilding
@@ -17,6 +19,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.report import Failure
+from gridlink.wire.status import Cause, Status
 
 log = logging.getLogger(__name__)
 
@@ -159,6 +162,14 @@ class RollCall:
             f"the seeds know of no saved step, but {card.data_dir} on {card.machine} has those of "
             f"an earlier run, so no new run begins. {_REMEDY}."
         )
+
+    def explain(self, status: Status) -> Status:
+        """No rank is started meanwhile, so no rank's wait names this cause."""
+        if not self.is_open or self._view.run.waking:
+            return status
+        text, begin = f"No rank can start yet: {self.why_wait()}.", self._view.spec.begin
+        cause = Cause(kind="brokers", component="", rank=0, time=begin, text=text)
+        return replace(status, causes=[cause, *status.causes])
 
     def why_wait(self) -> str:
         if self.awaits_recovery:
