@@ -29,6 +29,10 @@ with the child that srun forks to end a step after its death. So nothing on the 
 **What is left.** A first node that really fails within 20 s of a `scancel --signal` cannot be told from one that shut down. A loss before the
 survey of the networks has ended still has no witness. A step without its srun was run only on Slurm 22.05.
 
+Slurm 22.05 miscounts the nodes of a job that is requeued as it completes; SchedMD's commit 3506ca12ef mends that. If the first node is
+set down in the next 20 s, a sound node is not freed, and the job waits for others. That showed in three of six runs with `SlurmdTimeout=20`
+and no node to spare. Without the requeue, those jobs fail.
+
 **Cost.** One more step at each start, about a second. A job whose script dies of a signal keeps three nodes for 20 s more.
 
 **Test.** tests/launch/test_slurm_first_node.py.

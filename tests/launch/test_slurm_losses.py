@@ -54,6 +54,7 @@ def lose(nodes):
         for n in ${{nodes//node}}; do
             echo link set cable$n nomaster; echo link set port$n nomaster
         done | ip -batch -
+        for node in $nodes; do kill -STOP $(ip netns pids $node); done # None sees another die.
         for node in $nodes; do kill -KILL $(ip netns pids $node); done
     """
 
@@ -158,7 +159,7 @@ def test_a_chain_outlives_both_holders_of_a_shard_that_are_lost_as_a_job_stops(
     recover,
 ):
     """A stop waits for the folder's lock, which is held here until the nodes are gone."""
-    monkeypatch.setenv("NODES", "6")
+    monkeypatch.setenv("NODES", "8")
     run = start_run(recover + coupled(True, 4).replace("60s", "20s"), up=False)
     (run.path / "hold-ocean-6").touch()
     holder = "import fcntl, time; fcntl.lockf(f := open('run/launch.lock', 'a'), fcntl.LOCK_EX)"
