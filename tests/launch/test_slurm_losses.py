@@ -39,6 +39,7 @@ FINISH = """
 """
 REBOOT = """
     while ip netns pids node6 | grep -q .; do sleep 0.1; done
+    ip netns exec node1 ss --kill dst 10.2.0.6 # This kernel would close them in good order.
     ip link set port6 master switch
     nsenter --net=/run/netns/node6 unshare --uts --pid --fork --mount-proc \
         bash -c 'hostname node6; slurmd -b -D & wait' >node6.log 2>&1 &

@@ -27,7 +27,7 @@ def test_the_chain_goes_on_if_a_node_dies_as_a_step_starts(start_run, submit, st
 
 _NOTICED = {
     "down": "scontrol update nodename=node3 state=down reason=health\n",
-    "reboot": REBOOT.replace("6", "3").partition("until grep")[0],
+    "reboot": REBOOT.replace("6", "3").rpartition("until grep")[0],
 }
 
 
