@@ -26,4 +26,4 @@ of inputs, and Python's collector. Calls still wait while a shard is encoded.
 **Cost.** A change of thread when a shard begins from its disk. One comparison for each piece that is encoded.
 
 **Test.** `tests/simulator/test_headway.py` for the file server, and `tests/runs/test_busy_brokers.py` for the encoding. Its pieces are made up, and slow on purpose.
-It replaces an expected failure in the simulator, which paused the broker, and so could not tell work from a hang.
+`tests/known_issues/test_long_turns_of_brokers.py` shows what is left.
