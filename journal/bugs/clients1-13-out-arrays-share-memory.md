@@ -54,12 +54,4 @@ would change a lent mask, where the code that stands refuses 138. But it also re
 its name, as in `np.ma.array(state[1], mask=missing[1])`, and `array[...]` was no longer a way forward. Those follow 0.4.0's manual, and mean `missing` to be
 filled. They differ from the wrong programs only in a variable's name, so no rule can serve both.
 
-**Closed, by a refusal.** Those two programs have two readings, as with whole arrays, so both are refused. The process's
-masked arrays, which all refer to their class, say whether a slice has a parent. A view may change its mask if only
-masked arrays of the same values see it, or if it is `array[...]`. So `sst[1:-1]` no longer changes the `land` that `sst`
-was made from either. The search unfreezes the collector's objects for a moment, which the earlier ones failed to do.
-
-**Cost.** One search at the first get into each view's memory, which is each get for a model that allocates anew. A model
-that means a named mask to follow must keep its slice in a variable, and give `slice[...]`.
-
-**Test.** tests/bindings/test_views_of_masked_arrays.py.
+**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py. No further rule was tried.

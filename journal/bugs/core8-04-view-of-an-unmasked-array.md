@@ -1,6 +1,6 @@
 # A get into a view sets no mask, if the array had none
 
-`core8/04`
+`core8/04`, open.
 
 **Found by** an independent tester (a model) of the core and the clients.
 
@@ -15,8 +15,6 @@ right input: the interior of a model's array, with a mask of its own. So the man
 and each would then have a mask that later gets into the others do not set. It would also miss `big` in silence after `gc.freeze()`, as in `values5/09`.
 As a ground for refusal, the same search would stop a model that keeps `inner = big[1:-1]` and looks only at `inner`, which is right.
 
-**Fix.** That refusal, after all: nothing says whether the model looks at `big`, and the remedy is one line. It comes only
-at a read with missing cells, and only if another masked array has those values, so `np.ma.array(raw[1:-1])` passes. Until
-then the view is given no mask, which would hide it from the check. Frozen objects are searched too. See `clients1/13` for the cost.
+**Test.** An expected failure in tests/known_issues/test_masks.py.
 
-**Test.** tests/bindings/test_views_of_masked_arrays.py.
+**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py. No further rule was tried.

@@ -20,13 +20,3 @@
 **A second reading.** A developer (a model) who had not written the changes found `test_a_date_that_has_moved_may_not_stay_behind` weaker than its first form: it lets the stale puts of 04:00 and 05:00 pass. Those puts are the same as a right program's whose spacing grows, so the first form refused right input, and the difference is an open bug with its expected failure. The test of the hourly record is not as strict as the test that it replaced, but its opposite: the same right forecast, hourly and then six-hourly, which 0.4.0 took, must now be refused. The refusal is loud and is in the changelog, but the test pins a cost, not a promise, and none shows that its advice works on that series.
 
 **Replaced** by a rule of one spacing, which takes none of those 24 but the first. See `values2-02-held-record.md`.
-
-**The first stale put** is refused too. The next record is due one spacing later, at the greatest age at which any of the last
-three was first put. That holds for records dated at their start, middle or end, and for ties that go to even records. A
-month that is dated on its first day ends by the calendar. 29 February is excused, since many files lack it. It costs a series
-that lacks one record, or whose spacing doubles, a `.drop_vars("time")`; three tests' refusals came forward by one put, and a month's by five.
-Test: `test_the_first_put_past_a_files_end_is_refused_however_its_days_are_dated`.
-
-**No fix is possible** for a date that never moves. A state that began as `file.isel(time=0)`, and a constant such as ERA5's
-orography, keep their date for good. The second's puts are byte for byte those of a model that forgot to advance its record.
-Its expected failure is in tests/known_issues/test_values.py. Likewise a record of five days or more keeps the calendar's slack.

@@ -20,4 +20,8 @@ another mask or none.
 **Tests.** `test_a_get_leaves_the_array_that_a_mask_was_made_from_alone`, and against too wide a fix
 `test_a_reshaped_view_sets_the_mask_of_its_array`.
 
-**Slices** of both values and mask were left at first. They are refused now: see `clients1/13`.
+**What is left.** Values and mask that are both slices are in every attribute like `big[1:-1]`, which must write through.
+Transposed masked values with `mask=land.T` are likewise like `big.T`. See `clients1/13`, and tests/known_issues/test_masks.py.
+Counting the mask's references does tell them from `big[1:-1]`, but not from right input; that trial is under `clients1/13` too.
+
+**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py. No further rule was tried.

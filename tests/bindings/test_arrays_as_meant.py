@@ -122,7 +122,7 @@ def test_masks_survive_in_lazy_and_nested_fields(start_run):
 
 
 def test_a_date_that_has_moved_may_not_stay_behind(start_run):
-    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 03"):
+    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 04"):
         put_dated(start_run, "2030-01-01", [0, 1, 2, 2, 2, 2, 2])
 
 
@@ -134,7 +134,7 @@ def test_a_record_may_be_held_through_a_longer_month(start_run):
         outputs.out = { every = "1d", fields = ["t"] }
     """)
     field, days = xr.DataArray(TRUTH), np.arange("2001-02-01", "2001-06-01", dtype="M8[D]")
-    with run.join("a", grid=GRID) as a, pytest.raises(UsageError, match=r"put is at 2001-05-01"):
+    with run.join("a", grid=GRID) as a, pytest.raises(UsageError, match=r"put is at 2001-05-06"):
         for day in days:
             month = min(day.astype("M8[M]"), np.datetime64("2001-04"))
             a.put("out", day, {"t": field.assign_coords(time=month.astype("M8[ns]"))})
@@ -146,7 +146,7 @@ def test_a_years_short_last_record_does_not_shorten_the_next(start_run):
         components.a = { ranks = 1, outputs.out = { every = "1d", fields = ["t"] } }
     """)
     records = np.array(["2001-12-19", "2001-12-27", "2002-01-01"], "M8[ns]")
-    with run.join("a", grid=GRID) as a, pytest.raises(UsageError, match=r"put is at 2002-01-11"):
+    with run.join("a", grid=GRID) as a, pytest.raises(UsageError, match=r"put is at 2002-01-12"):
         for day in np.arange("2001-12-19", "2002-02-01", dtype="M8[D]"):
             dated = xr.DataArray(TRUTH).assign_coords(time=records[records <= day][-1])
             a.put("out", day, {"t": dated})

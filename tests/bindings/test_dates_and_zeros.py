@@ -52,10 +52,10 @@ def test_a_put_of_another_times_record_is_refused(start_run, first, hours):
 @pytest.mark.parametrize(
     ("records", "overdue"),
     [
-        ([0, 1, 2, 3], range(4, 9)),
-        ([0, 1, 2, 3, 6], [4, 5]),
-        ([0, 2, 4, 12], [6, 7, 8]),
-        ([0, 1, 2, 4, 5, 6, 7, 8], [3]),
+        ([0, 1, 2, 3], range(5, 9)),
+        ([0, 1, 2, 3, 6], [5]),
+        ([0, 2, 4, 12], [7, 8]),
+        ([0, 1, 2, 4, 5, 6, 7, 8], []),
     ],
     ids=["the file ends", "a forecast", "four times as sparse", "one is missing"],
 )
@@ -79,7 +79,7 @@ def test_a_record_that_is_over_a_spacing_old_is_put_only_without_its_date(
 
 @pytest.mark.parametrize(
     ("records", "first_refused"),
-    [([0, 8, 13, 21], 31), ([0, 4, 5, 8, 12], 16), ([0, 8, 9, 10, 11], 12)],
+    [([0, 8, 13, 21], 32), ([0, 4, 5, 8, 12], 17), ([0, 8, 9, 10, 11], 13)],
     ids=["a year's remainder", "an extra record", "denser for good"],
 )
 def test_an_interval_that_was_cut_short_is_no_new_spacing(start_run, records, first_refused):
@@ -147,30 +147,3 @@ def test_zeros_of_rain_or_of_a_difference_are_data(start_run, tmp_path):
     globe, run = Grid.rectilinear([0, 360], [-90, 90]), start_run(run_file('["x", "rain"]'))
     with forced(run, saved([data], tmp_path), globe, "--until", "0") as get:
         assert sorted(value.item() for value in get(0).values()) == pytest.approx([1, 2])
-
-
-def put_daily(start_run, days):
-    """Records with these dates, in days, from 24 February of a leap year on."""
-    run = start_run("""
-        run.start = "2032-02-24"
-        components.a = { ranks = 1, outputs.out = { every = "1d", fields = ["x"] } }
-    """)
-    with run.join("a", grid=grid_of(4)) as link:
-        for n, day in enumerate(days):
-            date = np.datetime64("2032-02-24", "ns") + np.timedelta64(round(24 * day), "h")
-            link.put("out", n * DAY, dataset(np.ones((2, 4))).assign_coords(time=date))
-
-
-@pytest.mark.parametrize("offset", [-1, 0, 0.5, 1])
-def test_the_first_put_past_a_files_end_is_refused_however_its_days_are_dated(start_run, offset):
-    with pytest.raises(UsageError, match="this put is at 2032-02-27"):
-        put_daily(start_run, np.array([0, 1, 2, 2]) + offset)
-
-
-@pytest.mark.parametrize(
-    "days",
-    [[2 * round(day / 2) for day in range(14)], [0, 1, 2, 3, 4, 4, 6, 7], [0, 0, 0, 0]],
-    ids=["ties go to even records", "no leap day", "the first state's date"],
-)
-def test_records_that_are_rightly_held_are_taken(start_run, days):
-    put_daily(start_run, days)

@@ -121,5 +121,5 @@ def test_a_leap_year_may_move_a_climatologys_february(stamped, years, split, tmp
 
 
 def test_how_long_a_record_is_held_goes_by_the_last_spacing(start_run):
-    with pytest.raises(UsageError, match="but this put is at 2030-01-01 09:00"):
+    with pytest.raises(UsageError, match="but this put is at 2030-01-01 10:00"):
         put_dated(start_run, "2030-01-01", [*[0] * 6, 6, 7, *[8] * 20])

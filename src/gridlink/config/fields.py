@@ -9,11 +9,9 @@ from msgspec.structs import replace
 from gridlink.config.derived import derived_field
 from gridlink.config.document import Table, as_text
 from gridlink.config.expressions import parse
-from gridlink.config.meaning import is_bearing
 from gridlink.config.quantities import method_named
 from gridlink.config.spec import (
     EARTH_RADIUS,
-    SCALARS,
     Between,
     Conversion,
     FieldSpec,
@@ -43,17 +41,7 @@ def read_fields(table: Table, output: OutputSpec) -> dict[str, ReadField]:
     origin = table.text("from")
     fields = {n: _field(n, entry, origin, output, method, fill) for n, entry in entries.items()}
     for name, entry in entries.items():
-        sent = fields[name].sent(output)
-        is_blended = output.grid != SCALARS and "method" not in entry
-        if is_blended and is_bearing(sent.standard_name, sent.units):
-            if "weights" in table or ("method" in table and method != "nearest"):
-                table.fail(
-                    "weights" if "weights" in table else "method",
-                    f'"{name}" is a direction, and a blend of 350 and 10 degrees would be 180. '
-                    'Give this field method = "nearest", in an input with no map.',
-                )
-            fields[name] = replace(fields[name], method="nearest")
-        elif "conserve" in (own := entry if "conserve" in entry else table):
+        if "conserve" in (own := entry if "conserve" in entry else table):
             rule = own.choice("conserve", ("none", "scale", "add"), "none")
             fields[name] = replace(fields[name], conserve=UNSET if rule == "none" else rule)
     return fields

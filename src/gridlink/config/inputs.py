@@ -16,7 +16,6 @@ from gridlink.config.fields import (
     with_between,
 )
 from gridlink.config.levels import lie_apart
-from gridlink.config.meaning import is_bearing
 from gridlink.config.measures import whole_in
 from gridlink.config.quantities import distance, duration_text, interval
 from gridlink.config.spec import (
@@ -235,14 +234,6 @@ def _refuse_misreadings(table: Table, spec: InputSpec, output: OutputSpec) -> No
                 table.fail("method", f'{invented} Give this field method = "conservative".')
             if spec.fill_of(name) != "none":
                 table.fail("fill", f'{invented} Give this field fill = "none".')
-        sent, is_blended = field.sent(output), spec.reduce in ("mean", "sum")
-        if is_blended and spec.every != output.every and is_bearing(sent.standard_name, sent.units):
-            table.fail(
-                "reduce",
-                f'"{name}" is a direction, and the mean of 350 and 10 degrees would be 180. Leave '
-                'it out of this input\'s fields. Read it with reduce = "instant", or put it as the '
-                "components of a vector.",
-            )
         if _is_misweighted(spec, output, field):
             units = output.fields[field.weight_by].units
             table.fail(

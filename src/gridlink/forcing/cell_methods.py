@@ -20,8 +20,12 @@ _PATH = re.compile(r" (?!-)[^\s,]*(\.[A-Za-z]|/)|(?<=add|sub|mul|div) (?=\w)")
 """A word with an extension or a slash, or else the first operand of arithmetic."""
 _DROPS_VARIABLES = re.compile(r"\b((sel|del|split)(name|var|code|param)|select|delete|expr|ncks)")
 _STATES = ("K", "Pa", "1", "psu")
+_COUNTS = ("", "1")
 _AMOUNTS = ("m", "m3", "kg", "kg m-2", "J m-2")
 _HOURS = {"hour": 1, "day": 24, "mon": 720, "seas": 2160, "year": 8760, "yearmon": 8760}
+_USUAL_HOURS = (1, 3, 6, 12, 24, 730)
+"""The periods of totals."""
+_DAYS = {"muldpm": 30, "muldpy": 365}
 
 
 def time_methods(file: File, variable: str, coordinate: str) -> list[str]:
@@ -77,7 +81,7 @@ def _was_summed(file: File, variable: str, is_merged: bool) -> bool:
     if _has_the_history(file, variable, is_merged):
         return True
     if not is_merged:
-        return not measures(units, *_STATES)
+        return units.strip() in _COUNTS or not measures(units, *_STATES)
     _refuse_amount(file, variable)
     return False
 
@@ -100,21 +104,31 @@ def _has_the_history(file: File, variable: str, is_merged: bool) -> bool:
 def is_mean_by_cdo(file: File, variable: str, bounds: Ints, may_be_of_days: bool) -> bool:
     """Whether the history shows a mean over shorter records, which nothing has multiplied back."""
     width, climatology = int(np.ptp(bounds, axis=1).max()), ""
-    for line in _commands(file):
-        for step in _own_steps(line, width, _OR_A_FACTOR):
-            cycle, period, statistic, factor = step.groups("")
-            if step[0] == "merge":
-                if not _has_the_history(file, variable, is_merged=True):
-                    return False
-            elif not statistic:
-                if not factor or _is_a_count(float(factor)):
-                    return False
-            elif cycle == "y" and not climatology and statistic in ("mean", "avg"):
-                climatology = period
-            else:
-                is_shorter = _HOURS.get(period, np.inf) < _HOURS.get(climatology, 0)
-                return not cycle and (statistic in ("mean", "avg") or is_shorter)
+    steps = [step for line in _commands(file) for step in _own_steps(line, width, _OR_A_FACTOR)]
+    factors = [float(step[4] or _DAYS.get(step[0], 1)) for step in steps]
+    for step in steps:
+        cycle, period, statistic, factor = step.groups("")
+        if step[0] == "merge":
+            if not _has_the_history(file, variable, is_merged=True):
+                return False
+        elif not statistic:
+            if not factor or _is_a_count(float(factor)):
+                return False
+        elif not climatology and any(_counts_the_parts(each, period) for each in factors):
+            return False
+        elif cycle == "y" and not climatology and statistic in ("mean", "avg"):
+            climatology = period
+        else:
+            is_shorter = _HOURS.get(period, np.inf) < _HOURS.get(climatology, 0)
+            return not cycle and (statistic in ("mean", "avg") or is_shorter)
     return climatology in ("mon", "seas") and may_be_of_days
+
+
+def _counts_the_parts(factor: float, period: str) -> bool:
+    """Such a factor makes a total of that period's mean, whether it comes before or after it."""
+    counts = _HOURS.get(period, 0) / np.array(_USUAL_HOURS)
+    is_near = factor > 1 and np.isclose(factor, counts, rtol=0.07).any()
+    return bool(is_near) if period in _HOURS else _is_a_count(factor)
 
 
 def _is_a_count(factor: float) -> bool:

@@ -40,7 +40,8 @@ def adjoining(records: list[Record], units: str) -> list[Record]:
         nearest = rounded_down(times + slack, grain)
         np.copyto(times, nearest, where=times - nearest <= slack)
     if records[0].method != "sum":  # A mean may lack its first stamps. A total must not hide that.
-        begins[1:] = starts[1:]
+        first = int(begins[0] - starts[0] > step)  # Output often begins after one step.
+        begins[first:] = starts[first:]
     bounds = zip(records, begins.tolist(), ends.tolist(), strict=True)
     return [replace(record, begin=begin, end=end) for record, begin, end in bounds]
 

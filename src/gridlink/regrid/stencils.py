@@ -77,7 +77,7 @@ def cubic_on_reduced(
     """Targets, their 16 sources, and Lagrange's weights: along four rows, then across them.
 
     Masked cells lower the order. A row needs two cells, and a target the rows on either side.
-    Beyond an outer row it extrapolates from two, as SCRIP does.
+    Beyond an outer row it extrapolates from two, as SCRIP does, but by at most their distance.
     """
     places, exists = _rows_round(source, target, 4)
     targets, cells = np.arange(len(places)), _cells_of(source, target[0], places, 4)
@@ -88,6 +88,7 @@ def cubic_on_reduced(
     weights = (along * across[..., None]).reshape(-1, 16)
     sound = np.isfinite(weights).all(axis=1)  # A row may have fewer than four cells.
     sound &= (rows | ~exists)[:, 1:3].all(axis=1)
+    sound &= exists[:, 1:3].all(axis=1) | (across.min(axis=1) >= -1)
     return targets[sound], cells.reshape(-1, 16)[sound], weights[sound]
 
 

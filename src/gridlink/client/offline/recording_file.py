@@ -376,9 +376,12 @@ class CountedTrack(Track):
 def with_recorded_repeats(root: Path, coupling: Coupling, share: LocalCells) -> LocalCells | None:
     """Of a cell's copies, the first that a recorded rank owned counts, or else the first of all.
 
+    The recording does not decide for a rank that has all cells, or owns one that was only a halo.
     None if it would need corners that the recording lacks, as old ones do.
     """
-    if coupling.input.budget and (owned := _recorded_as_owned(root / coupling.name)):
+    is_needed = coupling.input.budget and not share.cells.is_whole
+    owned = _recorded_as_owned(root / coupling.name) if is_needed else None
+    if owned and np.isin(owned_cells([share]).index, owned.index).all():
         around = Cells.merge([owned, share.cells])
         order = np.argsort(~np.isin(around.index, owned.index), kind="stable")
         counted = order[np.unique(around.originals[order], return_index=True)[1]]

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from gridlink.client.dlpack import mark_changed, viewed_out
 from gridlink.client.frame import Frame, Out
 from gridlink.client.frame_pool import assign
-from gridlink.client.out.overlap import check_apart, claim_mask, stays_bare
+from gridlink.client.out.overlap import check_apart, claim_mask
 from gridlink.config.coupling import Coupling
 from gridlink.errors import UsageError
 from gridlink.plan.pieces import field_shape
@@ -80,8 +80,6 @@ class OutArrays:
                 assign(array, np.nan, True)
             elif self._is_plain:
                 array[...] = fields[name]
-            elif stays_bare(array):
-                np.asarray(array)[...] = fields[name]
             else:
                 assign(array, fields[name], vars(fields[name])["_mask"])
         if not self._is_plain:

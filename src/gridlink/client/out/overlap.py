@@ -1,6 +1,6 @@
 """Arrays that cannot all be filled, since they share memory."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import Any
 from weakref import WeakValueDictionary, finalize
 
@@ -9,7 +9,6 @@ from numpy import shares_memory
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
-from gridlink.client.out.sharing import may_gain_mask, may_set_mask, owner
 from gridlink.errors import UsageError
 from gridlink.wire.reuse import is_unused
 
@@ -17,8 +16,6 @@ _CLAIM = "_gridlink_claim"
 """An attribute of a masked array. Unlike numpy's `sharedmask`, it does not pass on to `-array`."""
 _filled: dict[tuple[int, int], WeakValueDictionary[tuple[int, int], NDArray[Any]]] = {}
 """For each mask, the living values that gets have filled under it. Keys are bounds in memory."""
-_verdicts: dict[tuple[int, int], bool] = {}
-"""Of the searches for other masked arrays, which are too slow for each get."""
 
 
 def check_apart(arrays: Mapping[str, NDArray[Any]]) -> None:
@@ -47,21 +44,14 @@ def claim_mask(name: str, array: NDArray[Any], missing: NDArray[Any] | bool) -> 
     """
     state, is_borrowed = vars(array), False
     if state["_mask"] is np.ma.nomask or not array.size:
-        if not array.size or _is_allowed(may_gain_mask, array, missing):
-            state[_CLAIM] = 0, (0, 0)  # The one that it will get is its own.
-        elif np.any(missing):
-            raise UsageError(
-                f'out["{name}"] has no mask, and shares its values with a masked array that '
-                "would show this read's missing cells unmasked. Set that array's .mask = False "
-                "before taking views of it."
-            )
+        state[_CLAIM] = 0, (0, 0)  # The one that it will get is its own.
         return
     mask_id, key = state.get(_CLAIM, (0, None))
     if mask_id != id(state["_mask"]) or key not in _filled:
-        is_borrowed = _CLAIM not in state and _borrows_mask(array, missing)
+        is_borrowed = _CLAIM not in state and _borrows_mask(array)
         if (key := byte_bounds(state["_mask"])) not in _filled:
-            finalize(owner(state["_mask"]), _filled.pop, key, None)
-        _filled.setdefault(key, WeakValueDictionary())[byte_bounds(array)] = owner(array)
+            finalize(_owner(state["_mask"]), _filled.pop, key, None)
+        _filled.setdefault(key, WeakValueDictionary())[byte_bounds(array)] = _owner(array)
         if not is_borrowed:
             state[_CLAIM] = id(state["_mask"]), key
     if (is_borrowed or len(_filled[key]) > 1) and (state["_mask"] != missing).any():
@@ -70,37 +60,14 @@ def claim_mask(name: str, array: NDArray[Any], missing: NDArray[Any] | bool) -> 
             state[_CLAIM] = 0, (0, 0)
         raise UsageError(
             f'out["{name}"] shares its mask with another array, which this read would change. Use '
-            "mask=land.copy() where it is made. If the other is meant to change, keep this array "
-            "in a variable, and give array[...]."
+            "its .copy(). If the other is meant to change, as a view of it is, give array[...]."
         )
 
 
-def stays_bare(array: NDArray[Any]) -> bool:
-    """A mask of its own would part it, unnoticed, from the array that it is a view of."""
-    is_bare = isinstance(array, np.ma.MaskedArray) and np.ma.getmask(array) is np.ma.nomask
-    return is_bare and _CLAIM not in vars(array)
-
-
-def _is_allowed(
-    search: Callable[[NDArray[Any]], bool], array: NDArray[Any], missing: NDArray[Any] | bool
-) -> bool:
-    """It searches at the first get into this memory, and again only before a refusal."""
-
-    def memory() -> NDArray[Any]:  # A name for the mask would count as a reference to it.
-        return array if np.ma.getmask(array) is np.ma.nomask else np.ma.getmaskarray(array)
-
-    if (key := byte_bounds(memory())) not in _verdicts:
-        finalize(owner(memory()), _verdicts.pop, key, None)
-    elif _verdicts[key] or np.all(np.ma.getmask(array) == missing):
-        return _verdicts[key]
-    _verdicts[key] = search(array)
-    return _verdicts[key]
-
-
-def _borrows_mask(array: NDArray[Any], missing: NDArray[Any] | bool) -> bool:
+def _borrows_mask(array: NDArray[Any]) -> bool:
     """Whether anything else refers to its mask, as after `mask=land` or `-sst`. Neither copies."""
     if _may_be_a_view(array):
-        return not _is_allowed(may_set_mask, array, missing)
+        return False
     held = [vars(array)["_mask"], vars(array)["_mask"].base]
     if held[1] is not None and held[1] is array.base:
         return False  # A frame's field, whose values and mask lie in one buffer.
@@ -114,11 +81,16 @@ def _may_be_a_view(array: NDArray[Any]) -> bool:
         beneath = getattr(base, "base", None)
         if isinstance(beneath, np.ndarray):
             return mask.base is not None
-        return beneath is not None and owner(mask).base is not None  # both in files or buffers
+        return beneath is not None and _owner(mask).base is not None  # both in files or buffers
     # `big.T` refers to `big`, or else to a masked array that gave `big` only its values.
-    is_whole_view = mask.base is not None and mask.nbytes == owner(mask).nbytes
+    is_whole_view = mask.base is not None and mask.nbytes == _owner(mask).nbytes
     is_rearranged = (array.shape, array.strides) != (base.shape, base.strides)
     return (is_whole_view and is_rearranged) or shares_memory(mask, np.ma.getmask(base))
+
+
+def _owner(array: NDArray[Any]) -> NDArray[Any]:
+    """The array that lives as long as any view of its memory."""
+    return _owner(array.base) if isinstance(array.base, np.ndarray) else array
 
 
 def _overlaps_itself(array: NDArray[Any]) -> bool:

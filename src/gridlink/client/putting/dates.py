@@ -24,7 +24,7 @@ class DateCheck:
 
     One that moves is that of a record, which may lie as far from its put as from the record before
     it. So it may be held until the next is due, or be dated at either end of its interval. It may
-    also be a climatology's, of another year. The next is due at the age at which the last few came.
+    also be a climatology's, of another year.
     """
 
     def __init__(self, run: RunSpec) -> None:
@@ -32,8 +32,6 @@ class DateCheck:
         self._last: dict[tuple[str, str], int] = {}
         self._spacings: dict[tuple[str, str], list[int]] = {}
         """Between the last four records, leaving out a climatology's jump to its start."""
-        self._ages: dict[tuple[str, str], list[int]] = {}
-        """Those of the last three records, at their first puts."""
 
     def check(self, output: str, name: str, array: "xarray.DataArray", t: int, every: int) -> None:
         dates = [c for c in ("valid_time", "time", "time_counter") if c in array.coords]
@@ -51,27 +49,15 @@ class DateCheck:
         allowed = step or spacing
         if not step and spacing >= _UNEVEN:
             allowed += min(spacing // 4, _MOST_LONGER)
-        ages = self._ages.setdefault(key, [t - stamp])
-        is_held = spacing and not step and abs(t - stamp) < _YEAR // 2  # Leap days differ by year.
-        is_overdue = is_held and t - max(ages) >= self._next(stamp, spacing, allowed)
-        is_overdue = is_overdue and self._date(t).timetuple()[1:3] != (2, 29)  # Many files lack it.
-        if is_overdue or (allowed and not self._is_near(stamp, t, max(allowed, every))):
+        if allowed and not self._is_near(stamp, t, max(allowed, every)):
             raise UsageError(
                 f'field "{name}" is dated {self._date(stamp)}, but this put is at {self._date(t)}. '
                 "Select the record of that time, and check that its file reaches so far. If this "
                 f'record is meant, as where records get sparser, use .drop_vars("{dates[0]}").'
             )
         self._last[key] = stamp
-        if step:
-            self._ages[key] = [*ages, t - stamp][-3:]
         if step and (step < _YEAR // 2 or not spacing):
             self._spacings[key] = [*recent, step][-3:]
-
-    def _next(self, stamp: int, spacing: int, at_most: int) -> int:
-        """The latest date that the next record can have."""
-        if 28 * _DAY <= spacing <= 31 * _DAY and (date := self._date(stamp)).day == 1:
-            return stamp + int(date.daysinmonth) * _DAY
-        return stamp + at_most
 
     def _is_near(self, stamp: int, t: int, allowed: int) -> bool:
         if abs(stamp - t) < _YEAR // 2:
