@@ -165,6 +165,8 @@ describes today's system.
 | [more-time-for-a-broker-that-keeps-coming-back](paths/more-time-for-a-broker-that-keeps-coming-back.patch) | [A shard keeps returning to a saturated link](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
 | [code-pieces](paths/code-pieces.patch) | [The new step on separate machines](separate-machines.md) |
 | [credit-for-a-read-in-doubt](paths/credit-for-a-read-in-doubt.patch) | [A read in doubt is offered again, with a mark](reads-in-doubt.md) |
+| [directions-by-nearest](paths/directions-by-nearest.patch) | [Maps and means blend directions](bugs/public-13-directions-were-blended.md) |
+| [directions-refused-by-the-plan](paths/directions-refused-by-the-plan.patch) | [Maps and means blend directions](bugs/public-13-directions-were-blended.md) |
 | [drafts](paths/drafts.patch) | [Two hops for dense schedules](two-hops.md) |
 | [far-copy-at-a-consumer](paths/far-copy-at-a-consumer.patch) | [The new step on separate machines](separate-machines.md) |
 | [fold-once](paths/fold-once.patch) | [Rebuilding the step](the-step.md) |
@@ -182,9 +184,11 @@ describes today's system.
 | [polygons-of-two-sizes](paths/polygons-of-two-sizes.patch) | [Edges that differ by single precision](single-precision-edges.md) |
 | [prefetch-the-interpreter](paths/prefetch-the-interpreter.patch) | [Rebuilding the step](the-step.md) |
 | [put-with-fewer-calls](paths/put-with-fewer-calls.patch) | [One commit for both gets](one-commit-for-gets.md) |
+| [records-due-by-their-age](paths/records-due-by-their-age.patch) | [A stale record](bugs/values5-06-stale-record-for-days.md) |
 | [relays](paths/relays.patch) | [Two hops for dense schedules](two-hops.md) |
 | [shared-bounds](paths/shared-bounds.patch) | [Searching for spent files](searching-for-spent-files.md) |
 | [spread-far-copies](paths/spread-far-copies.patch) | [The new step on separate machines](separate-machines.md) |
 | [step-mypyc](paths/step-mypyc.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [step-rounds](paths/step-rounds.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |
+| [views-refused-by-a-search](paths/views-refused-by-a-search.patch) | [Arrays that share memory](bugs/clients1-13-out-arrays-share-memory.md) |

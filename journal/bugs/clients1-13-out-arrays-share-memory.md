@@ -54,4 +54,14 @@ would change a lent mask, where the code that stands refuses 138. But it also re
 its name, as in `np.ma.array(state[1], mask=missing[1])`, and `array[...]` was no longer a way forward. Those follow 0.4.0's manual, and mean `missing` to be
 filled. They differ from the wrong programs only in a variable's name, so no rule can serve both.
 
-**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py. No further rule was tried.
+**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py.
+
+**A refusal was built, and undone** (paths/views-refused-by-a-search.patch). It searched the process's masked arrays for
+a slice's parent, once for each view's memory. An independent tester (a model) of that change found:
+
+- `values31/04`: a get into `history[n]` searched at every step. Twenty fields took 117 ms of CPU, and 1 ms before.
+- `values31/14`: right gets were refused, if the model had a name for `sst.mask`, or for a row of an array with no mask.
+- `values31/03`: `sst.T`, `sst.reshape` and a slice that had a name still changed `land`.
+
+numpy keeps no note of who made a mask, so `missing = sst.mask` and `mask=land` leave the same objects. The bug stays
+open. tests/bindings/test_views_of_masked_arrays.py holds the right gets.

@@ -16,4 +16,6 @@ first file's history, which holds for its first variable.
 
 **Test.** tests/bindings/test_totals_and_means.py, `test_cdos_mean_of_totals_is_not_taken_for_their_sum`.
 
+That refused some true totals: see `values31/06`.
+
 **What cannot be told.** A merge drops the history of its other files. Their labels are then all there is.

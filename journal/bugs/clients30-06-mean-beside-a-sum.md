@@ -11,6 +11,8 @@ first file's history, and adds nothing.
 
 **Fix.** The sum is not that of a later variable whose units are a temperature, pressure, salinity or share.
 
-**Cost.** Degree days or counts that are not a file's first variable need the label `time: sum`.
+**Cost.** Degree days that are not a file's first variable need the label `time: sum`.
 
 **Test.** tests/bindings/test_totals_and_means.py, `test_a_sum_before_a_merge_may_be_of_another_variable`.
+
+A share must be in `%` or the like: see `values31/07`.

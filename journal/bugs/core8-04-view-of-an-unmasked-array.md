@@ -17,4 +17,5 @@ As a ground for refusal, the same search would stop a model that keeps `inner = 
 
 **Test.** An expected failure in tests/known_issues/test_masks.py.
 
-**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py. No further rule was tried.
+**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py.
+A refusal was then built, and undone: see `clients1/13`.

@@ -17,3 +17,8 @@
 **In a replay** ranks do not know each other's halos. So a recording with a budget now notes the cells that each rank owned,
 and the copy that counted in the run counts in the replay. An older recording still goes by the lowest index. Test:
 `test_a_replays_budget_counts_the_column_that_another_ranks_halo_repeats`, in tests/runs/test_recording_of_own_corners.py.
+
+**That broke a replay with other halos** (`values31/12`, by an independent tester (a model) of the change): the copy that
+counted was now a halo, and the budget was 0.917. A rank that has all cells, or owns one that no recorded rank did, no longer
+asks the recording. Test: `test_a_replay_may_own_the_other_copy_of_a_column`. A rank cannot see that only another rank's halo
+has changed, so a replay on several ranks with other halos may still count a repeated column twice, or not at all.

@@ -13,3 +13,7 @@ A lead of the tester of `methods`.
 **Cost.** None to speak of.
 
 **Test.** tests/plan/test_merges_through_maps.py.
+
+**Open** (`values31/10`). A region with no mask, whose edge cuts a cell, still counts as the whole cell. Refusing every
+interpolating map would stop the merges whose sources cover whole cells, which are right. Telling them apart needs the
+grids' overlaps, which was not tried. The expected failure is in tests/known_issues/test_blends_and_shares.py.

@@ -17,7 +17,8 @@ two rows, and differs in 51 cells. Later, `BICUBIC` was given OASIS's outer rows
 falls back to neighbours. Our mean error there is 0.0019, and OASIS's 0.0035, so that slip is not copied. Ties, seams and
 curved edges differ too, and we did not try to match those.
 
-**Cost.** Beyond the outer rows `BICUBIC` now extrapolates.
+**Cost.** Beyond the outer rows `BICUBIC` now extrapolates, by at most their distance. At first it had no bound, and
+from a region north of 50° values between 0 and 1 gave ±110 near the south pole. What OASIS gives there was not compared.
 
 **Test.** tests/oasis/test_weights_of_odd_grids.py, `test_bicubic_from_the_outer_rows_of_a_reduced_grid_is_as_in_oasis` and
 `test_the_coasts_of_a_reduced_grid_are_as_accurate_as_under_oasis`.

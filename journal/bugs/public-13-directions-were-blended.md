@@ -1,6 +1,6 @@
-# Maps and means blended directions
+# Maps and means blend directions
 
-A lead of the tester of `public`.
+`public/13`, open.
 
 **Found by** an independent tester (a model) of inputs made from public bug reports.
 
@@ -8,14 +8,20 @@ A lead of the tester of `public`.
 
 **Cause.** Only `between` knew a direction by its standard name.
 
-**Fix.** Its default method is `nearest`. The run file is refused if its input has a mean or sum, a map or another
-method. A method that the field itself names stands.
+**Fixed in the archiver.** By default a guest reads directions in an input of their own, as snapshots and by `nearest`.
+A monthly mean is that of unit vectors (`values31/02`). Test: tests/apps/test_archive_directions.py.
 
-**Cost.** A stored run with such a field sees an edit of its method. One that averages it, as `gridlink archive` does by
-default, must leave it out.
+**Cost.** A guest's directions are in other files than before, and with `--monthly` in one for each put. Their totals
+take 40 bytes a value, not 24.
 
-**Test.** tests/runs/test_directions.py.
+**Open** for the inputs of a run file, with expected failures in tests/known_issues/test_blends_and_shares.py. The whole
+fix is to carry a direction as two components through the brokers, which has not been built.
 
-**What failed.** The plan refused rows with several sources, which spared equal grids
-(paths/directions-refused-by-the-plan.patch). But by then steps were saved, and those keep their method after an edit.
-So the remedy did not work, and the run was stranded.
+**What failed.**
+
+1. The plan refused rows with several sources, which spared equal grids (paths/directions-refused-by-the-plan.patch). But
+   by then steps were saved, and those keep their method after an edit. So the remedy did not work, and the run was stranded.
+2. `nearest` became the default, and the run file's means and maps were refused (paths/directions-by-nearest.patch). We
+   guessed that a stored run would take that as a harmless edit. An independent tester (a model) of the change found that
+   a run with no shared folder could not resume (`values31/09`), nor a recorded budget (`values31/11`). Merges and the
+   archiver's defaults were refused, and an `expr` was still blended (`values31/13`). It was undone. Test: tests/runs/test_directions.py.

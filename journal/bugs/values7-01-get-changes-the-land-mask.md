@@ -24,4 +24,5 @@ another mask or none.
 Transposed masked values with `mask=land.T` are likewise like `big.T`. See `clients1/13`, and tests/known_issues/test_masks.py.
 Counting the mask's references does tell them from `big[1:-1]`, but not from right input; that trial is under `clients1/13` too.
 
-**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py. No further rule was tried.
+**Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py.
+A refusal was then built, and undone: see `clients1/13`.

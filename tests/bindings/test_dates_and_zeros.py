@@ -147,3 +147,17 @@ def test_zeros_of_rain_or_of_a_difference_are_data(start_run, tmp_path):
     globe, run = Grid.rectilinear([0, 360], [-90, 90]), start_run(run_file('["x", "rain"]'))
     with forced(run, saved([data], tmp_path), globe, "--until", "0") as get:
         assert sorted(value.item() for value in get(0).values()) == pytest.approx([1, 2])
+
+
+@pytest.mark.parametrize("method", ["nearest", "bfill", "ffill"])
+def test_monthly_records_may_be_selected_from_either_side(start_run, method):
+    run = start_run("""
+        run.start = "2030-11-01"
+        components.a = { ranks = 1, outputs.out = { every = "1d", fields = ["x"] } }
+    """)
+    months = np.arange("2030-01", "2032-01", dtype="M8[M]").astype("M8[ns]")
+    records = dataset(np.ones((2, 4))).x.expand_dims(time=months)
+    with run.join("a", grid=grid_of(4)) as link:
+        for day in np.arange("2030-11-01", "2031-04-01", dtype="M8[D]"):
+            link.put("out", day, {"x": records.sel(time=day, method=method)})
+        assert link.next_time("out") == 151 * DAY

@@ -47,6 +47,9 @@ TOTALS = [
     monthly("time: mean", history="Mon: cdo ifthen mask.nc -monsum a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo muldpm -monmean a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo mulc,30 -monmean a.nc b.nc"),
+    monthly("time: sum", history="Mon: cdo mulc,30.4 -monmean a.nc b.nc"),
+    monthly("time: sum", history="Mon: cdo monmean -muldpm a.nc b.nc"),
+    monthly("time: sum", history="Mon: cdo monmean -mulc,720 a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo ymonmean monthly.nc b.nc"),
     monthly("time: sum", history="Mon: cdo merge a.nc -monmean y.nc b.nc"),
     monthly("time: mean", history="Mon: cdo merge -monsum a.nc b.nc c.nc"),
@@ -333,3 +336,14 @@ def test_ncos_mean_of_a_days_snapshots_is_dated_just_before_noon(hour, tmp_path)
     files = monthly("time: point time: mean", None, np.arange(4) + hour / 24)
     with nullcontext() if 10 < hour < 12 else pytest.raises(ConfigError, match="--stamped"):
         assert put(opened(files, tmp_path, rain("1d"), between="hold"), range(4)) == NUMBERS[:4]
+
+
+def test_a_held_mean_may_lack_the_stamp_of_the_first_midnight(tmp_path):
+    files = by_cdo("time: mean", np.arange(1, 96) / 24, range(4))
+    assert put(opened(files, tmp_path, rain("12h"), between="hold"), [0, 0.5, 1]) == [1, 1, 2]
+
+
+@pytest.mark.parametrize("units", ["", "1"])
+def test_a_count_that_cdo_summed_is_a_total_in_any_place_of_its_file(units, tmp_path):
+    with pytest.raises(ConfigError, match="is a sum over 31d"):
+        opened(after_rain(units, "monsum"), tmp_path, run_file('["x"]', "1d"))

@@ -36,6 +36,12 @@ def test_a_get_into_a_slice_leaves_the_array_that_lent_its_mask_alone(start_run)
     promised(get_into(start_run, view) or not other.mask.any(), other.mask)
 
 
+@open_bug("values7/01")
+def test_a_get_into_a_transposed_array_leaves_the_land_alone(start_run):
+    view = np.ma.array(np.zeros((4, 2)), mask=(land := np.zeros((4, 2), bool))).T
+    promised(get_into(start_run, view) or not land.any(), land)
+
+
 @open_bug("core8/04")
 def test_a_get_into_a_view_masks_a_parent_that_had_no_mask(start_run):
     big = np.ma.zeros((4, 4))

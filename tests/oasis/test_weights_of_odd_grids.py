@@ -148,3 +148,10 @@ def test_true_areas_correct_by_under_a_fifth(regrid, normalization, theirs, ours
     target.planes[11] *= ours
     got = regrid(f"CONSERV LR SCALAR LATLON 1 {normalization} FIRST", source, target, np.ones(300))
     assert_allclose(got, by_oasis, rtol=1e-3)
+
+
+def test_bicubic_does_not_extrapolate_far_from_a_region(regrid):
+    source = reduced()
+    source.planes[1] = 67 + source.planes[1] / 5
+    noise = np.random.default_rng(0).random(source.size)
+    assert abs(regrid("BICUBIC D SCALAR LATITUDE 1", source, GLOBE, noise) - 0.5).max() < 2

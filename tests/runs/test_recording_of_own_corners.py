@@ -116,3 +116,17 @@ def test_a_replays_budget_counts_the_column_that_another_ranks_halo_repeats(stor
         half["halo"] = np.isin(half["cells"] % 14, (0, 13))
     live = received(lambda **options: tape.record(run, **options))
     assert received(tape.replay) == pytest.approx(live, 1e-14)
+
+
+@pytest.mark.parametrize("cuts", [[(0, 14)], [(0, 7), (7, 14)]])
+def test_a_replay_may_own_the_other_copy_of_a_column(story, tape, cuts):
+    def received(link, halo):
+        parts = [columns(*cut, width=14) for cut in cuts]
+        parts = [part | {"halo": np.isin(part["cells"] % 14, halo)} for part in parts]
+        frames = first_frames(link(rank=rank, **part) for rank, part in enumerate(parts))
+        return sum(frame.budget("x").received for frame in frames)
+
+    run = story(pair(air={"ranks": len(cuts)}, budget=True))
+    put(run.link("ocean"), 0)
+    live = received(lambda **options: tape.record(run, **options), (0, 13))
+    assert received(tape.replay, (12, 13)) == pytest.approx(live, 1e-14)

@@ -2,12 +2,17 @@
 
 from typing import Any
 
+import numpy as np
+
+from gridlink.geometry import Floats
 from gridlink.spec import SCALARS, RunSpec, is_bearing
 
 _Inputs = dict[str, dict[str, Any]]
 
 
-def with_bearings_apart(run: RunSpec, inputs: _Inputs, is_regridded: bool, monthly: bool) -> _Inputs:
+def with_bearings_apart(
+    run: RunSpec, inputs: _Inputs, is_regridded: bool, monthly: bool
+) -> _Inputs:
     """A guest's inputs of means, and one more for the directions that each would blend.
 
     That has snapshots, or for the sake of monthly means every put.
@@ -27,3 +32,16 @@ def with_bearings_apart(run: RunSpec, inputs: _Inputs, is_regridded: bool, month
         times = {"every": output.every} if monthly else {"reduce": "instant"}
         found[f"{name}__directions"] = read | {"fields": bearings} | times | method
     return found
+
+
+@np.errstate(invalid="ignore")  # An unmasked infinity is data.
+def components(bearings: Floats) -> Floats:
+    angles = np.radians(bearings)
+    return np.stack([np.sin(angles), np.cos(angles)])
+
+
+def mean_bearing(vector: list[Floats], total: Floats) -> Floats:
+    """From sums of `components`. It counts from -180 where the plain `total` is negative."""
+    lowest = np.where(total < 0, -180, 0)
+    angles = np.degrees(np.arctan2(vector[0], vector[1])).round(12)
+    return np.asarray((angles - lowest) % 360 + lowest)
