@@ -12,7 +12,7 @@
 A monthly mean is that of unit vectors (`values31/02`). Test: tests/apps/test_archive_directions.py.
 
 **Cost.** A guest's directions are in other files than before, and with `--monthly` in one for each put. Their totals
-take 40 bytes a value, not 24.
+take 40 bytes a value, not 24. A series cannot change its fields, so one that 0.6.0 began goes on blending, with a warning.
 
 **Open** for the inputs of a run file, with expected failures in tests/known_issues/test_blends_and_shares.py. The whole
 fix is to carry a direction as two components through the brokers, which has not been built.

@@ -7,10 +7,10 @@ import pytest
 import xarray
 
 from gridlink import Grid
-from tests.apps.test_archive import start_archiver
 from tests.harness import gridlink_command, results, wait_until
 
 GRID = Grid.rectilinear([0, 270, 360], [-90, 90])
+LIVE = "running", "waiting"
 AIR = """
 run.start = "2030-02-01"
 [components.air]
@@ -37,7 +37,6 @@ def put(link, steps, pair=(350, 30)):
         ([], "air_out{}_2030-02-2*.nc", [350, 30]),
         (["--lag", "12h"], "air_out{}_2030-02-2*.nc", [30, 350]),
         (["--grid", "1x1"], "air_out{}_2030-02-2*.nc", [350]),
-        (["--monthly"], "monthly/air_out{}_2030-02.nc", [10, 10]),
     ],
 )
 def test_a_guest_keeps_directions_out_of_its_means(start_run, options, file, expected):
@@ -55,26 +54,16 @@ def test_a_guest_keeps_directions_out_of_its_means(start_run, options, file, exp
     np.testing.assert_allclose(directions.d.values.ravel(), expected)
 
 
-@pytest.mark.parametrize(
-    ("pair", "mean", "is_old"),
-    [((350, 10), 0, False), ((-30, -10), -20, False), ((350, 30), 10, True)],
-)
-def test_a_months_mean_direction_is_that_of_its_vectors(start_run, pair, mean, is_old):
-    def job(steps):
+@pytest.mark.parametrize("first", [[], ["--reduce", "mean"]], ids=["apart", "together"])
+def test_a_guests_series_goes_on_as_it_was_begun(start_run, first):
+    run = start_run(AIR, up=False)
+    for job, options in enumerate([first, []]):
         run.up()
-        archiver = start_archiver(run, "--monthly")
         with run.join("air", grid=GRID) as link:
-            put(link, steps, pair)
-        results([archiver])
+            guest = run.start(gridlink_command("archive", *options))
+            wait_until(lambda: sum(r.state in LIVE for r in run.status().ranks) == 2)
+            put(link, range(8 * job, 8 * job + 8))
+        (said,) = results([guest])
         run.down()
-
-    run = start_run(AIR + ARCHIVER, up=False)
-    job(range(9))
-    for file in run.dir.rglob("*.totals") if is_old else ():
-        totals = {key: each[:3] if "arr" in key else each for key, each in np.load(file).items()}
-        with file.open("wb") as stream:
-            np.savez(stream, **totals)
-    job(range(9, 56))
-    month = xarray.load_dataset(run.dir / "archive/monthly/wind_2030-02.nc")
-    np.testing.assert_allclose(month.d, mean, atol=1e-9)
-    np.testing.assert_allclose(month.t, np.mean(pair))
+    last = xarray.load_dataset(run.dir / "archive/air_out_2030-02-07.nc")
+    assert ("d" in last) == ("plain means of d" in said) == bool(first)

@@ -1,17 +1,19 @@
 """Directions in degrees, of which a plain mean makes 180 from 350 and 10."""
 
+import logging
+from pathlib import Path
 from typing import Any
 
-import numpy as np
-
-from gridlink.geometry import Floats
+from gridlink.apps.archive.place import HIDDEN
 from gridlink.spec import SCALARS, RunSpec, is_bearing
 
+log = logging.getLogger(__name__)
+_APART = "__directions"
 _Inputs = dict[str, dict[str, Any]]
 
 
 def with_bearings_apart(
-    run: RunSpec, inputs: _Inputs, is_regridded: bool, monthly: bool
+    run: RunSpec, inputs: _Inputs, out: Path, is_regridded: bool, monthly: bool
 ) -> _Inputs:
     """A guest's inputs of means, and one more for the directions that each would blend.
 
@@ -27,21 +29,22 @@ def with_bearings_apart(
         if not bearings or (read["every"] == output.every and not method):
             found[name] = read
             continue
+        if _began_together(out, name):
+            log.warning(
+                "%s was begun with plain means of %s, in which 350 and 10 degrees give 180. It "
+                "goes on so. A new --out would keep directions apart.",
+                *(out / name, ", ".join(bearings)),
+            )
+            found[name] = read
+            continue
         if others := [field for field in specs if field not in bearings]:
             found[name] = read | {"fields": others}
         times = {"every": output.every} if monthly else {"reduce": "instant"}
-        found[f"{name}__directions"] = read | {"fields": bearings} | times | method
+        found[name + _APART] = read | {"fields": bearings} | times | method
     return found
 
 
-@np.errstate(invalid="ignore")  # An unmasked infinity is data.
-def components(bearings: Floats) -> Floats:
-    angles = np.radians(bearings)
-    return np.stack([np.sin(angles), np.cos(angles)])
-
-
-def mean_bearing(vector: list[Floats], total: Floats) -> Floats:
-    """From sums of `components`. It counts from -180 where the plain `total` is negative."""
-    lowest = np.where(total < 0, -180, 0)
-    angles = np.degrees(np.arctan2(vector[0], vector[1])).round(12)
-    return np.asarray((angles - lowest) % 360 + lowest)
+def _began_together(out: Path, name: str) -> bool:
+    """A series cannot change its fields. All work folders are made before any read is written."""
+    is_begun = any(out.glob(f"{name}_[0-9]*.nc")) or any(out.glob(f"{HIDDEN}/{name}-*/*.meaning"))
+    return is_begun and not any(out.glob(f"{HIDDEN}/{name}{_APART}-*"))

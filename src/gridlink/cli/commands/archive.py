@@ -61,17 +61,17 @@ def command(
     others = {"from": sources, "fields": fields, "ranks": ranks, "name": name}
     options.refuse_for_component(component, **keys, **others)
     handle = RunHandle(directory)
-    inputs = None
+    inputs, out = None, out or handle.path / "archive"
     if not component:
         keys["reduce"] = reduce or "mean"
         run = handle.spec()
         inputs = guest_inputs(run, sources or [], options.names(fields), DAY, **keys)
         if not reduce:
-            inputs = with_bearings_apart(run, inputs, bool(grid), monthly)
+            inputs = with_bearings_apart(run, inputs, out, bool(grid), monthly)
     name = component or name or "guest_archiver"
     box = box_of(region) if region and not is_size(grid) else None
     chosen = chosen_grid(grid, "" if box else region)
     consumer = Consumer(handle, name, rank, chosen, inputs, ranks or 1)
     if region:
         refuse_global_reads(consumer.couplings.values())
-    archive(consumer, out or handle.path / "archive", monthly, format=format, region=box)
+    archive(consumer, out, monthly, format=format, region=box)

@@ -1,0 +1,18 @@
+"""Means of directions in degrees."""
+
+import numpy as np
+
+from gridlink.geometry import Floats
+
+
+@np.errstate(invalid="ignore")  # An unmasked infinity is data.
+def components(bearings: Floats) -> Floats:
+    angles = np.radians(bearings)
+    return np.stack([np.sin(angles), np.cos(angles)])
+
+
+def mean_bearing(vector: list[Floats], total: Floats) -> Floats:
+    """From sums of `components`. It counts from -180 where the plain `total` is negative."""
+    lowest = np.where(total < 0, -180, 0)
+    angles = np.degrees(np.arctan2(vector[0], vector[1])).round(12)
+    return np.asarray((angles - lowest) % 360 + lowest)
