@@ -7,6 +7,7 @@ import pytest
 import xarray
 
 from gridlink import Grid
+from tests.apps.test_archive import start_archiver
 from tests.harness import gridlink_command, results, wait_until
 
 GRID = Grid.rectilinear([0, 270, 360], [-90, 90])
@@ -37,6 +38,7 @@ def put(link, steps, pair=(350, 30)):
         ([], "air_out{}_2030-02-2*.nc", [350, 30]),
         (["--lag", "12h"], "air_out{}_2030-02-2*.nc", [30, 350]),
         (["--grid", "1x1"], "air_out{}_2030-02-2*.nc", [350]),
+        (["--monthly"], "monthly/air_out{}_2030-02.nc", [10, 10]),
     ],
 )
 def test_a_guest_keeps_directions_out_of_its_means(start_run, options, file, expected):
@@ -52,6 +54,31 @@ def test_a_guest_keeps_directions_out_of_its_means(start_run, options, file, exp
     means, directions = (xarray.load_dataset(min(out.glob(each))) for each in files)
     assert "d" not in means and np.allclose(means.t, 190)
     np.testing.assert_allclose(directions.d.values.ravel(), expected)
+
+
+@pytest.mark.parametrize(
+    ("pair", "mean", "is_old"),
+    [((350, 10), 0, False), ((-30, -10), -20, False), ((350, 30), 10, True)],
+)
+def test_a_months_mean_direction_is_that_of_its_vectors(start_run, pair, mean, is_old):
+    def job(steps):
+        run.up()
+        archiver = start_archiver(run, "--monthly")
+        with run.join("air", grid=GRID) as link:
+            put(link, steps, pair)
+        results([archiver])
+        run.down()
+
+    run = start_run(AIR + ARCHIVER, up=False)
+    job(range(9))
+    for file in run.dir.rglob("*.totals") if is_old else ():
+        totals = {key: each[:3] if "arr" in key else each for key, each in np.load(file).items()}
+        with file.open("wb") as stream:
+            np.savez(stream, **totals)
+    job(range(9, 56))
+    month = xarray.load_dataset(run.dir / "archive/monthly/wind_2030-02.nc")
+    np.testing.assert_allclose(month.d, mean, atol=1e-9)
+    np.testing.assert_allclose(month.t, np.mean(pair))
 
 
 @pytest.mark.parametrize("first", [[], ["--reduce", "mean"]], ids=["apart", "together"])

@@ -18,10 +18,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridlink import Frame
+from gridlink.apps.archive.compass import components, mean_bearing
 from gridlink.apps.archive.meaning import Meaning, quantities, rescaling
 from gridlink.dates import date_of, month_around
 from gridlink.geometry import Floats
-from gridlink.spec import PENDING, Coupling, RunSpec, count_due, cut_period
+from gridlink.spec import PENDING, Coupling, RunSpec, count_due, cut_period, is_bearing
 from gridlink.util.durable import sync_folder, write_whole
 
 log = logging.getLogger(__name__)
@@ -142,7 +143,10 @@ class Month:
         self._reach: tuple[int, int] | None = None
         """The model times between which the totals hold every read."""
         self._totals: dict[str, Floats] = {}
-        """For each field: the weighted sum, the sum of weights and that of fractions, stacked."""
+        """For each field: the weighted sum, the sum of weights and that of fractions, stacked.
+
+        A direction's two components follow, unless an earlier release began the month.
+        """
         self._quantities: dict[str, str] = {}
         """What each total is a total of."""
         self._unweighted: set[str] = set()
@@ -177,7 +181,8 @@ class Month:
         if begin == first or self.has_passed(begin + 1):
             return False
         is_outdated = self._unweighted != self._extensive() & self._totals.keys()
-        return self._reach != (first, begin) or (is_outdated and self._by_cover)
+        is_blended = any(len(all_) == 3 and self._is_bearing(n) for n, all_ in self._totals.items())
+        return self._reach != (first, begin) or (is_outdated and self._by_cover) or is_blended
 
     def recount(self, t: int, begin: int, frames: Iterable[Frame]) -> None:
         """From all the month's reads before that at `t`, which begins then. It saves nothing."""
@@ -200,10 +205,11 @@ class Month:
         reads = count_due(self._coupling.input.every, *self._reach)
         specs, known, means = self._read.fields.items(), self._unedited(self._totals), {}
         totals = {n: known.get(n, _unknown(s.levels, len(self.cells))) for n, s in specs}
-        for name, (total, weight, *_) in totals.items():
+        for name, (total, weight, _, *vector) in totals.items():
             is_weighted = self._by_cover and name not in self._unweighted
             divisor = np.where(weight > 0, weight, 1) if is_weighted else reads
-            means[name] = np.ma.masked_array(total / divisor, ~(weight > 0))
+            mean = mean_bearing(vector, total) if vector else total / divisor
+            means[name] = np.ma.masked_array(mean, ~(weight > 0))
         return Frame(
             self._reach[1], self._reach, means, lambda name: np.nan_to_num(totals[name][2]) / reads
         )
@@ -226,7 +232,8 @@ class Month:
                     totals = {name: saved[f"arr_{k}"].view(np.float64) for k, name in fields}
                     # Stored totals may have no fractions apart from the weights.
                     self._totals = {
-                        name: all_[[0, 1, -1], ..., own] for name, all_ in totals.items()
+                        name: (all_ if len(all_) > 2 else all_[[0, 1, 1]])[..., own]
+                        for name, all_ in totals.items()
                     }
                     self._reach, self._meant = reach, str(saved.get("meaning", ""))
                     self._quantities = quantities(replace(self._coupling, input=read))
@@ -274,15 +281,21 @@ class Month:
                 line := rescaling(self._read, name, self._quantities.get(name, ""), now)
             ):
                 continue
-            (factor, offset), (total, weight, fraction) = line, totals[name]
+            (factor, offset), (total, weight, fraction, *vector) = line, totals[name]
             if line == (1, 0):
                 found[name] = totals[name]
+            elif vector:
+                continue
             elif not offset or (self._by_cover and name not in self._unweighted):
                 found[name] = np.stack([factor * total + offset * weight, weight, fraction])
         return found
 
     def _extensive(self) -> set[str]:
         return {name for name, spec in self._read.fields.items() if spec.extensive}
+
+    def _is_bearing(self, name: str) -> bool:
+        spec = self._read.fields.get(name)
+        return spec is not None and is_bearing(spec.standard_name, spec.units)
 
     def _file(self, band: range) -> Path:
         return self._folder / f"{band.start}-{band.stop}.totals"
@@ -297,7 +310,8 @@ class Month:
         # A cell that is filled from its nearest neighbour has a value, but no fraction.
         weight = np.where(fraction > 0, fraction, ~np.ma.getmaskarray(field))
         is_weighted = self._by_cover and name not in unweighted
-        return np.stack([values * weight if is_weighted else values, weight, fraction])
+        vector = components(values) * weight if self._is_bearing(name) else ()
+        return np.stack([values * weight if is_weighted else values, weight, fraction, *vector])
 
     def _count(
         self, first: int, begin: int, end: int, frame: Frame, before: Mapping[str, Floats]
@@ -312,7 +326,9 @@ class Month:
                 )
                 totals[name] = _unknown(spec.levels, len(self.cells))
                 continue
-            totals[name] = self._share(frame, name, unweighted) + unedited.get(name, 0)
+            totals[name] = share = self._share(frame, name, unweighted)
+            if name in unedited:
+                totals[name] = share[: len(unedited[name])] + unedited[name][: len(share)]
         meant = self._meaning.name if self._meaning else ""
         counted = quantities(self._read)
         if self._reach:
