@@ -10,15 +10,17 @@ from pathlib import Path
 import pytest
 import xarray
 
+from gridlink import RunHandle
 from gridlink.wire.folder import RunFolder
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_files_moved_away import MEANS
-from tests.apps.test_archive_follows_the_present_history import MANY_CUTS, OCEAN, back_up
+from tests.apps.test_archive_follows_the_present_history import MANY_CUTS, OCEAN, at_cut, back_up
 from tests.apps.test_archive_formats import opened
 from tests.apps.test_archive_histories import NORTHERN, daily_job, put_daily, rewind
 from tests.apps.test_archive_jobs import copy_of
-from tests.harness import gridlink_command, wait_until
+from tests.harness import PATIENCE, gridlink_command, wait_until
+from tests.runs.test_edits import edit
 
 CRASHES_AT_ITS_END = """
 import gridlink, os
@@ -110,7 +112,33 @@ def test_a_rewind_takes_back_the_days_of_a_guest_that_has_finished(start_run, tm
     assert days(tmp_path / "out", "ocean_surface") == [0, 1]
 
 
-def test_so_does_a_job_that_rewinds_by_itself(start_run, tmp_path):
+def test_and_those_of_a_detached_archiver(start_run):
+    daily_job(run := start_run(MEANS, up=False), range(4)).result()
+    RunHandle(run.up().dir).detach("archiver", PATIENCE), run.down(), rewind(run, "2d")
+    assert days(run.dir / "archive") == [0, 1]
+
+
+def test_a_guests_days_return_with_the_next_job_of_a_backup_that_was_never_rewound(
+    start_run, tmp_path
+):
+    run = start_run(f'{OCEAN}command = "{sys.executable} o.py"', up=False)
+    (run.path / "o.py").write_text(CRASHES_AT_ITS_END.partition("    wait_until(")[0])
+    guest_job(run, range(4), "--out", tmp_path / "out")
+    back_up(run, tmp_path), rewind(run, "2d"), restore(run, tmp_path)
+    run.start(gridlink_command("run", run.file, "--dir", run.dir)).result()
+    assert days(tmp_path / "out", "ocean_surface") == [*range(4)]
+
+
+def test_a_copy_in_its_originals_place_leaves_that_ones_archive_alone(start_run, tmp_path):
+    daily_job(run := start_run(MEANS, up=False), range(4), "--out", tmp_path / "old").result()
+    (tmp_path / "far/away").mkdir(parents=True)
+    shutil.copytree(run.dir.rename(tmp_path / "far/away/control"), run.dir, symlinks=True)
+    rewind(run, "2d")
+    assert "left as it is" in daily_job(run, [2], "--out", tmp_path / "new", value=100).result()
+    assert days(tmp_path / "old") == [*range(4)]
+
+
+def test_a_guest_loses_its_days_to_a_job_that_rewinds_by_itself(start_run, tmp_path):
     text = f'run.end = "4d"\nstorage.recover = "together"{OCEAN}command = "{sys.executable} o.py"'
     run = start_run(text, up=False)
     (run.path / "o.py").write_text(CRASHES_AT_ITS_END)
@@ -144,6 +172,29 @@ def test_a_guest_of_0_6_0_loses_just_its_abandoned_days(start_run, options):
     rewind(run, "2d")
     daily_job(run, [2]).result()
     assert days(run.dir / "archive", "ocean_surface") == [0, 1]
+
+
+def test_a_rewind_leaves_a_present_input_of_0_5_0_to_its_archiver(start_run):
+    daily_job(run := start_run(MEANS, up=False), [0, 1]).result()
+    both = MEANS.replace("max_behind", 'fields = { x = "x", y = "x" }, max_behind')
+    daily_job(edit(at_cut(run, 2), both), range(2, 6)).result()
+    shutil.rmtree(run.dir / "archive/.gridlink/positions")
+    (run.dir / "archive/.gridlink/sea.writers/ends").unlink()
+    rewind(run, "4d")
+    daily_job(run, [4], value=100).result()
+    assert days(run.dir / "archive") == [0, 1, 2, 3, 104]
+
+
+def test_a_guest_does_not_await_the_end_of_a_job_that_waits_for_it(start_run):
+    guest = "(env -u GRIDLINK_COMPONENT gridlink archive; touch left) &"
+    command = f'command = "{guest} {sys.executable} o.py; wait"'
+    run = start_run(f'run.end = "4d"\nstorage.recover = "together"{OCEAN}{command}', up=False)
+    (run.path / "o.py").write_text(CRASHES_AT_ITS_END.rpartition("    wait_until(")[0])
+    job = run.start(gridlink_command("run", run.file, "--dir", run.dir))
+    wait_until(lambda: "joined" in job.output)
+    wait_until(lambda: any("get" in each.call for each in run.status().ranks))
+    (run.path / "attached").touch(), job.result()
+    assert (run.path / "left").exists()
 
 
 def test_a_late_guest_is_refused_days_that_0_6_0_may_have_written_after_a_backup(

@@ -193,14 +193,18 @@ def test_a_damaged_window_is_not_guessed(start_run, air, tmp_path):
 
 
 @pytest.mark.parametrize("value", [0, 100], ids=["that agreed", "that differed"])
+@pytest.mark.parametrize("trials", [1, 2])
 def test_a_return_to_a_newer_backup_replays_no_other_frame_of_a_trial(
-    start_run, air, tmp_path, value
+    start_run, air, tmp_path, value, trials
 ):
     first = recorded_job(run := start_run(TEXT), air, 0, 8)
     shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
     second = recorded_job(run.up(), air, 8, 16)
     shutil.copytree(run.dir, tmp_path / "newer", symlinks=True)
-    recorded_job(restore(run, tmp_path).up(), air, 8, 16, value=value)
+    older = (tmp_path / "backup").rename(tmp_path / "older")
+    for _ in range(trials):
+        shutil.copytree(older, tmp_path / "backup", symlinks=True)
+        recorded_job(restore(run, tmp_path).up(), air, 8, 16, value=value)
     (tmp_path / "newer").rename(tmp_path / "backup")
     third = recorded_job(restore(run, tmp_path).up(), air, 16, 24)
     assert (read(air(), 0, 8), read(air(since=16), 16, 24)) == (first, third)

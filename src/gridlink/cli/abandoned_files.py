@@ -10,7 +10,7 @@ from gridlink.errors import GridlinkError
 
 
 def take_back(handle: RunHandle) -> None:
-    if any(map(os.path.exists, known_folders(handle))) and handle.last_history()[1]:
+    if any(map(os.path.exists, known_folders(handle))):
         from gridlink.apps.archive.retired import take_back_elsewhere
 
         take_back_elsewhere(handle, handle.last_history)

@@ -1,10 +1,12 @@
 """A guest that has made its last read may yet see a supervisor take that read back."""
 
+import os
 import time
 from contextlib import suppress
 
 from gridlink.client import admin
 from gridlink.client.link import Link
+from gridlink.client.net.discovery import STARTED_BY
 from gridlink.cluster.metadata import COMMON
 from gridlink.config.coupling import Coupling
 from gridlink.errors import Timeout
@@ -17,8 +19,8 @@ def await_finality(link: Link) -> None:
 
     The link stays open, so that a new history's steps are kept for it.
     """
-    if not link.run.rewinds_by_itself:
-        return
+    if not link.run.rewinds_by_itself or STARTED_BY in os.environ:
+        return  # The job may be waiting for a guest that one of its commands has started.
     unread = [
         (part, link.next_time(name))
         for name, coupling in link.couplings.items()

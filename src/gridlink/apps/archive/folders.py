@@ -23,6 +23,18 @@ def note_folder(handle: RunHandle, link: Link, out: Path) -> None:
     if not (note := notes / f"{hashlib.sha256(path).hexdigest()[:16]}.path").exists():
         make_folder(notes, ONLY_OWNER_WRITES)
         write_whole(note, path, 0o644)
+    if not (mark := _mark(handle, note)).exists():
+        write_whole(mark, b"", 0o644)
+
+
+def has_written(handle: RunHandle, out: Path) -> bool:
+    """This very folder, and not one that it was copied from. A copy may have taken its place."""
+    notes = handle.path.glob(f"{_NOTES}/*/*.path")
+    return any(_mark(handle, each).exists() for each in notes if each.read_bytes() == bytes(out))
+
+
+def _mark(handle: RunHandle, note: Path) -> Path:
+    return note.with_suffix(f".{handle.path.stat().st_ino}.inode")
 
 
 def known_folders(handle: RunHandle) -> list[Path]:

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from gridlink import RunHandle
-from gridlink.apps.archive.folders import known_folders
+from gridlink.apps.archive.folders import has_written, known_folders
 from gridlink.apps.archive.place import HIDDEN, PASSES
 from gridlink.apps.archive.ranks import POSITIONS, components_in
 from gridlink.apps.archive.series import Move, Series
@@ -65,7 +65,9 @@ def _visit(
 ) -> None:
     """Without `contents`, the archiver does not write here."""
     components, archivers = handle.spec().components, components_in(out / HIDDEN / POSITIONS)
-    present = archivers & components.keys() - {archiver}
+    readers = {name for name, spec in components.items() if not spec.outputs}
+    archivers = archivers or readers  # The earliest releases left no signs.
+    present = archivers & components.keys() - {archiver} - _detached(handle)
     others = {name for each in present for name in components[each].inputs} - {*(contents or ())}
     is_own, first_heard = out.resolve().is_relative_to(handle.path.resolve()), cache(history)
     for folder in out.glob(f"{HIDDEN}/*.writers"):
@@ -86,9 +88,25 @@ def _visit(
             if not goes_on and files(out).unheeded(rewinds):
                 if (is_open := files(out).writers.ends_are_open()) is None:
                     is_open = were_open(handle, out, name, content, archivers)
-                if any(names for _, names in files(out).abandoned(rewinds, is_open)):
+                if not any(names for _, names in files(out).abandoned(rewinds, is_open)):
+                    continue
+                if contents or is_own or has_written(handle, out):
                     with exclusively(files(out).writers.lock, shared=True):
                         as_visitor(out, PASSES, partial(_take_back, files, history, is_open))
+                else:
+                    log.warning(
+                        "%s has %s from before a rewind. It is left as it is, since the run's "
+                        "folder was copied or restored after that was written.",
+                        *(out, name),
+                    )
+
+
+def _detached(handle: RunHandle) -> set[str]:
+    """The components that will never read again, as far as a stopped run tells."""
+    with suppress(ConfigError):
+        if handle.stopped:
+            return {each.name for each in handle.last_status().components if each.detached}
+    return set()
 
 
 class _Taking(msgspec.Struct):

@@ -16,7 +16,7 @@ from gridlink.apps.archive.series import Series
 from gridlink.apps.archive.zarr_series import ZarrSeries
 from gridlink.apps.choices import regular_grid
 from gridlink.errors import GridlinkError
-from gridlink.spec import InputSpec
+from gridlink.spec import InputSpec, inputs_of
 
 _REDUCTIONS = "mean", "sum", "min", "max"
 _MONTH = 30.4 * 86400
@@ -27,6 +27,9 @@ def were_open(
 ) -> bool:
     """In doubt they were not, so that no abandoned value stays."""
     was = [each for archiver in archivers for each in before_edits(handle, archiver, name)]
+    now = handle.spec().components
+    readers = (inputs_of(now, each) for each in now if not now[each].outputs)
+    was = was or [inputs[name] for inputs in readers if name in inputs]
     if {*map(ends_are_open, was)} == {True}:
         return True
     token = handle.token()

@@ -2,10 +2,12 @@
 
 A run that is restored from a backup usually makes all later reads again, and so finds those that
 differ. But after a trial from an older backup, it may go on past the trial's frames. So each life
-signs a track with the time of the first frame that it adds: HASH.TIME.LIFE.life.
+signs a track with the time of the first frame that it adds: HASH.TIME.WRITER.SIGNER.life. A life
+that will compare an abandoned one's frames with its own signs for those too.
 """
 
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,6 +21,14 @@ from gridlink.util.lives import begin_life, is_abandoned
 from gridlink.wire.folder import RunFolder
 
 
+class _Stretch(NamedTuple):
+    """The frames that one life has added to a track."""
+
+    track: str
+    first: str
+    writer: str
+
+
 class TrackSignatures:
     def __init__(self, folder: RunFolder) -> None:
         self._folder, self._place = folder, home.nonce if (home := folder.manifest().home) else ""
@@ -28,15 +38,15 @@ class TrackSignatures:
 
     def write(self, track: Track, coupling: Coupling, frame: Frame) -> None:
         """A frame that was there already, to the bit, stays the other life's."""
+        if self._life is None:
+            self._life = begin_life(self._folder.path, self._place)
         if track.path not in self._followed:
             self._leave_abandoned(track, coupling, frame.time)
             self._followed.add(track.path)
-        if self._life is None:
-            self._life = begin_life(self._folder.path, self._place)
         if track.path in self._signed or not self._life:
             return track.write(frame)
         before = track.read(frame.time)
-        signature = track.path.with_suffix(f".{frame.time}.{self._life}.life")
+        signature = track.path.with_suffix(f".{frame.time}.{self._life}.{self._life}.life")
         write_whole(signature, b"", BY_UMASK)
         track.write(frame)
         after = track.read(frame.time)
@@ -46,30 +56,31 @@ class TrackSignatures:
 
     def _leave_abandoned(self, own: Track, coupling: Coupling, t: int) -> None:
         """Frames from `t` on will be compared. The other history may have had other ranks."""
-        folder = own.path.parent
-
-        def abandoned() -> list[tuple[Path, str, int]]:
-            names = ((file, file.name.split(".")) for file in folder.glob("[!.]*.*.*.life"))
-            return [
-                (file, stem, int(first))
-                for file, (stem, first, life, _) in names
-                if is_abandoned(self._folder.path, self._place, life)
-            ]
-
-        if not abandoned():
+        if not self._abandoned(folder := own.path.parent):
             return
-        sharing = {
-            track.path.stem: track
-            for track in Track.every(folder.parent, coupling)
-            if np.isin(track.index, own.index).any()
-        }
-        if any(stem in sharing and first < t for _, stem, first in abandoned()):
+        tracks = Track.every(folder.parent, coupling)
+        sharing = {each.path.stem: each for each in tracks if np.isin(each.index, own.index).any()}
+
+        def passed() -> list[_Stretch]:
+            found = self._abandoned(folder)
+            return [each for each in found if each.track in sharing and int(each.first) < t]
+
+        if passed():
             with exclusively(folder.parent / ".lock"):
-                for file, stem, first in abandoned():
-                    if stem in sharing and first < t:
-                        sharing[stem].cut_off(first)
+                for stretch in passed():
+                    sharing[stretch.track].cut_off(int(stretch.first))
+                    for file in folder.glob(f"{'.'.join(stretch)}.*"):
                         file.unlink(missing_ok=True)
-        for file, stem, _ in abandoned():
-            if stem in sharing:
-                file.unlink(missing_ok=True)
-        sync_folder(folder)
+                sync_folder(folder)
+        for stretch in self._abandoned(folder) if self._life else ():
+            if stretch.track in sharing:
+                write_whole(folder / ".".join([*stretch, f"{self._life}.life"]), b"", BY_UMASK)
+
+    def _abandoned(self, folder: Path) -> set[_Stretch]:
+        """Those that no life of the present history has signed."""
+        found, kept = set[_Stretch](), set[_Stretch]()
+        for file in folder.glob("[!.]*.*.*.*.life"):
+            track, first, writer, signer, _ = file.name.split(".")
+            is_gone = is_abandoned(self._folder.path, self._place, signer)
+            (found if is_gone else kept).add(_Stretch(track, first, writer))
+        return found - kept

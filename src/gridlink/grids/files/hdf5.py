@@ -45,7 +45,7 @@ def check_heaps(stream: BinaryIO, length: int) -> None:
 
 @contextmanager
 def watched(path: Path) -> Iterator[None]:
-    """Around the library's opening. Only if that is slow are all a file's gigabytes searched.
+    """Around a reading of metadata. Only if that is slow are all a file's gigabytes searched.
 
     Nothing but the end of the process gets it out of the library's loop.
     """
@@ -61,8 +61,9 @@ def watched(path: Path) -> Iterator[None]:
                     os._exit(1)
 
     timer = threading.Timer(_SLOW, search)
-    if path.stat().st_size > _SEARCHED:
-        timer.start()
+    with suppress(FileNotFoundError):  # An open file may have been moved.
+        if path.stat().st_size > _SEARCHED:
+            timer.start()
     try:
         yield
     finally:

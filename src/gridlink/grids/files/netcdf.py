@@ -99,7 +99,7 @@ class File:
         """An attribute of a variable, or with None of the file. None if there is none."""
         if name not in self._attributes:
             owner = self._dataset if name is None else self._variable(name)
-            with _reading(self.path):
+            with _reading(self.path), hdf5.watched(self.path):
                 self._attributes[name] = {key: owner.getncattr(key) for key in owner.ncattrs()}
         return self._attributes[name].get(key)
 
