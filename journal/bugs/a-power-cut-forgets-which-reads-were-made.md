@@ -23,6 +23,8 @@ traces. If these are gone too, all its reads are marked until a rewind or an edi
 **Cost.** Nothing for a component with checkpoints, or under `together`. Any other get waits for one sync on both holders,
 while its rows arrive, and far's Python answers it. Local medians, with one rank, tiny fields, rows that were waiting, and
 a load of 60 on 32 cores: 0.3 to 0.4 ms became 1.6 to 1.9 ms in memory, and 0.5 to 0.7 ms became 3.5 to 4.1 ms when synced.
+On a quiet host of 32 cores, in three alternating runs, the small exchange's median went from 3.96 ms (3.91 to 3.96) to 6.8 (6.7 to 7.2), and the
+time added to the critical path from 10.8 ms (10.4 to 12.6) to 17.0 (16.5 to 18.7). A holder's disk that takes 0.5 s a sync slows each such get by that.
 
 **What remains.** The get that was under way at the cut may be passed, as after any crash. A disk that is a second late is
 done without. If no disk that is left has the trace, as under `together` or after a cut under 0.6.0, a reader that goes on
@@ -31,5 +33,9 @@ from its own record gets `UsageError`, and must begin at `next_time`.
 **What failed.** The first build had far's native writer answer, and near's disk follow by a tick. That kept Python out of the get,
 but would refuse such a reader whenever the cut also took far's disk, which the manual promises to survive. The model rejects bounding
 the start by the puts or by the marks, and allowing one read more than the disks know.
+
+An independent tester (a model) of this fix found three holes. An edit let every rank begin where the fastest might (`reads31/03`), and dropped the
+traces of gets between puts (`04`). It now carries the least of its ranks' traces, so a faster rank must begin at `next_time`. And reads of an `initial`
+file came again unmarked (`05`), since the bound comes with a delivery. They are now all marked after such a cut.
 
 **Test.** `tests/runs/test_skips_after_a_power_cut.py` and `test_marks_after_a_power_cut.py`.

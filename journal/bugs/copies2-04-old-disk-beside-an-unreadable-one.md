@@ -40,10 +40,14 @@ in `protocol/mark.m`, one that is written beside them refuses a run with one bad
 every synced put while the voters are away.
 
 That costs each synced put a round trip and a small sync, given three brokers. Local medians, with one rank, tiny fields and a
-load of 60 on 32 cores: 3.4 to 4.2 ms became 5.5 to 6.3 ms. A backup of a live synced run will also more often be told what it lacks.
+load of 60 on 32 cores: 3.4 to 4.2 ms became 5.5 to 6.3 ms. In a job on a busy host, three alternating runs showed nothing beyond the noise: the small
+exchange took 57 ms (51 to 58) before and 56 (54 to 58) after. A lone keeper's disk that takes 0.5 s a sync slows each put by that. A backup of a live synced run will also more often be told what it lacks.
 
-**Still open.** If no keeper answers within a second, or there is none, puts go on without. Keepers are chosen anew only with an
-epoch. What is left then is byte for byte what one lost disk and a slightly earlier power cut leave, and that must recover by
+At first keepers were chosen only with an epoch. An independent tester (a model) of this fix lost a put after one had been restarted
+(`reads31/02`). The coordinator now replaces them as it reviews the shard.
+
+**Still open.** If no keeper answers within a second, or there is none, puts go on without.
+What is left then is byte for byte what one lost disk and a slightly earlier power cut leave, and that must recover by
 itself. `tests/known_issues/test_disks.py` has that case.
 
 **Cost of the holders' marks.** For each synced write, one small message and one write to the page cache on each holder, which no put waits for. One

@@ -5,6 +5,7 @@ import pytest
 from gridlink.client import admin
 from tests.runs.mishaps import cut_power
 from tests.runs.stories import pair, put
+from tests.runs.test_where_an_input_begins import early  # noqa: F401
 
 
 def after_a_power_cut(story, top="", replay=None, **input):
@@ -52,3 +53,11 @@ def test_they_are_marked_even_if_no_digests_are_left(story, air, input):
         for file in run.dir.glob("data/*/*.digests"):
             file.unlink()
         run.up()
+
+
+def test_so_are_those_of_an_initial_file(early):  # noqa: F811
+    run, air = early
+    assert not any(air.get("ocean", t).repeated for t in (0, 10))
+    cut_power(run, [air])
+    air = run.up().link("air")
+    assert all(air.get("ocean", t).repeated for t in (0, 10))

@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 from contextlib import closing
+from itertools import count
 
 import msgspec
 import pytest
@@ -15,7 +16,7 @@ from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.wire.folder import RunFolder
 from tests.harness import cli, wait_until
 from tests.runs.mishaps import cut_power, damage, down_after_a_loss, stored
-from tests.runs.stories import pair, put, read, table, values
+from tests.runs.stories import exchange, pair, put, read, table, values
 
 SYNCED = table("storage", durability="disk") + table("timeouts", lost=6) + pair(max_behind=8)
 
@@ -139,6 +140,8 @@ def test_a_third_broker_shows_that_a_disk_lacks_only_the_last_put(story, bad, pa
     run.pause_broker(sorted(run.broker_processes().keys() - holders)[paused])
     put(ocean, 20)
     cut_power(run, [ocean])
+    for file in stored(run, holders[1 - bad]):  # The last put may have begun a new one.
+        file.unlink()
     for file, content in old.items():
         file.write_bytes(content)
     wipe(run, holders[bad])
@@ -154,6 +157,17 @@ def test_synced_puts_go_on_while_no_third_broker_answers(story):
     put(ocean, 10, 20, 30)
     cut_power(run, [ocean])
     assert run.up().link("ocean").next_time("out") == 40
+
+
+def test_third_brokers_that_were_restarted_are_given_marks_again(story):
+    run = story(SYNCED, brokers=3)
+    put(ocean := run.link("ocean", broker="b0"), 0)
+    air, times = run.link("air", broker="b0"), count(10, 10)
+    (third,) = run.broker_processes().keys() - run.holders("ocean")
+    run.kill_broker(third)
+    (file := run.folder.data_dir(third) / "b0.acked").unlink(missing_ok=True)
+    run.up(), read(air, 0)
+    wait_until(lambda: (exchange(ocean, air, next(times)), file.exists())[1])
 
 
 def restore(run):

@@ -7,8 +7,9 @@ import pytest
 import gridlink
 from gridlink.client import admin
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import Pending, exchange, pair, put, read, table
+from tests.runs.stories import INDEX, Pending, exchange, model, pair, put, read, table
 from tests.runs.test_digest_comes_first import EVERY_BROKER, begin, mend, spoil  # noqa: F401
+from tests.runs.test_edits import edit
 
 
 def assert_refused(air, *times):
@@ -100,3 +101,31 @@ def test_saved_steps_are_read_though_no_disk_can_note_the_gets(begin, fault):  #
     spoil(run, fault, *EVERY_BROKER)
     Pending(read, air, 30, 40, 50).result()
     mend(run), exchange(ocean, air, 60)
+
+
+def add_a_component(run, links):
+    cut_power(run, links)
+    run.up().down()
+    return edit(run, run.file.read_text() + model("extra", reads={"ocean": {}})).up()
+
+
+def test_an_edit_lets_no_rank_skip_what_only_another_has_read(story):
+    run = story(pair({"checkpoint_every": 80}, {"ranks": 2}, max_behind=9), brokers=4)
+    ocean = run.link("ocean", broker="b1")
+    fast, slow = (run.link("air", rank, cells=INDEX[rank], broker="b1") for rank in (0, 1))
+    put(ocean, *range(0, 80, 10)), ocean.checkpoint(80)
+    read(fast, 0, 10, 20, cells=INDEX[0]), read(slow, 0, cells=INDEX[1])
+    add_a_component(run, [ocean, fast, slow]).link("ocean", broker="b1")
+    run.link("air", 0, cells=INDEX[0], broker="b2")
+    assert_refused(slow := run.link("air", 1, cells=INDEX[1], broker="b2"), 30)
+    read(slow, 10, cells=INDEX[1])
+
+
+def test_an_edit_keeps_where_a_reader_between_puts_stopped(story):
+    run = story(pair({"checkpoint_every": 80}, max_behind=9, every=5, between="hold"), brokers=4)
+    ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b1")
+    put(ocean, *range(0, 80, 10)), ocean.checkpoint(80)
+    for t in range(0, 50, 5):
+        air.get("ocean", t)
+    _, air = join(add_a_component(run, [ocean, air]))
+    assert_refused(air, 55), air.get("ocean", 50)

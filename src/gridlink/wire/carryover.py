@@ -92,6 +92,8 @@ class RankPosition(Struct):
     """By input: some rank may have got the reads before this."""
     finished_early: dict[str, Time] = {}
     """By input: every rank has closed after making the gets between puts before this."""
+    traced: dict[str, tuple[Time, int]] = {}
+    """By input: the least `Cursor.traced` and `traced_early` of its ranks."""
 
 
 class RankCarryover(Struct):

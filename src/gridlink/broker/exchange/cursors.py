@@ -344,4 +344,7 @@ class CursorReporter:
             own = self.members[rank].cursors[self._coupling.name]
             own.offer(noted - own.every, watch.life)
             self._epoch.store.changes.touch(self._coupling.consumer, rank)
-        return self._with_words(rank).for_new_life(watch.logged if watch else None, self._restart())
+        cursor, state = self._with_words(rank), self._epoch.state
+        if cursor.forgot_offers and state.recovered_in == len(state.rewinds):
+            cursor.offered = max(cursor.offered, self._coupling.first)  # `initial` needs no put.
+        return cursor.for_new_life(watch.logged if watch else None, self._restart())

@@ -45,7 +45,8 @@ class MarkGate:
 
     def _ask(self) -> None:
         epoch = self._epoch
-        for keeper in epoch.placement.mark_keepers if self._kept < self._wanted else ():
+        keepers = epoch.view.placements[epoch.shard].mark_keepers
+        for keeper in keepers if self._kept < self._wanted else ():
             if keeper.life not in self._asked:
                 mark = mark_of(epoch.placement, self._wanted)
                 peer = self._asked[keeper.life] = epoch.context.peer(keeper, "marks")

@@ -8,7 +8,6 @@ from gridlink.broker.state.rank_state import RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.wire import carryover
 from gridlink.wire.body import Body
-from gridlink.wire.messages import ANY
 
 
 def registration_in(body: Body) -> Body:
@@ -43,6 +42,7 @@ class Carryover:
         for name in member.cursors.keys() & position.early.keys():
             member.cursors[name].early = position.early[name]
         for name in member.cursors.keys() & position.cursors.keys():
+            traced, traced_early = position.traced.get(name, (0, -1))
             member.cursors[name] = Cursor(
                 member.cursors[name].every,
                 *position.cursors[name],
@@ -51,7 +51,8 @@ class Carryover:
                 finished_early=position.finished_early.get(name, 0),
                 begun=NONE_BEGUN,
                 offered=position.offered.get(name, 0),
-                traced=position.offered.get(name, 0) * (ANY in position.cursors[name]),
+                traced=traced,
+                traced_early=traced_early,
             )
         for name, stream in member.streams.items():
             if kept := self._carried.streams.get(name):

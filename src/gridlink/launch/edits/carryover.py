@@ -171,6 +171,8 @@ def _standing(
             standing.finished[name] = min(each.finished for each in cursors)
             standing.finished_early[name] = min(each.finished_early for each in cursors)
             standing.offered[name] = max(each.offered for each in cursors)
+            traced = min(min(each.traced, each.offered) for each in cursors)
+            standing.traced[name] = traced, min(each.traced_early for each in cursors)
     for key, resume in retiming.resumes.items():
         if key.startswith(prefix):
             standing.early[name := key.removeprefix(prefix)] = resume
