@@ -15,12 +15,11 @@ from gridlink.wire.folder import RunFolder
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_files_moved_away import MEANS
-from tests.apps.test_archive_follows_the_present_history import MANY_CUTS, OCEAN, at_cut, back_up
+from tests.apps.test_archive_follows_the_present_history import MANY_CUTS, OCEAN, back_up
 from tests.apps.test_archive_formats import opened
 from tests.apps.test_archive_histories import NORTHERN, daily_job, put_daily, rewind
 from tests.apps.test_archive_jobs import copy_of
 from tests.harness import PATIENCE, gridlink_command, wait_until
-from tests.runs.test_edits import edit
 
 CRASHES_AT_ITS_END = """
 import gridlink, os
@@ -175,9 +174,8 @@ def test_a_guest_of_0_6_0_loses_just_its_abandoned_days(start_run, options):
 
 
 def test_a_rewind_leaves_a_present_input_of_0_5_0_to_its_archiver(start_run):
-    daily_job(run := start_run(MEANS, up=False), [0, 1]).result()
-    both = MEANS.replace("max_behind", 'fields = { x = "x", y = "x" }, max_behind')
-    daily_job(edit(at_cut(run, 2), both), range(2, 6)).result()
+    unlike_a_guests = MEANS.replace("max_behind", 'fields = { x = "x", y = "x" }, max_behind')
+    daily_job(run := start_run(unlike_a_guests, up=False), range(6)).result()
     shutil.rmtree(run.dir / "archive/.gridlink/positions")
     (run.dir / "archive/.gridlink/sea.writers/ends").unlink()
     rewind(run, "4d")
