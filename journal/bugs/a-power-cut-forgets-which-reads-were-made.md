@@ -34,8 +34,9 @@ from its own record gets `UsageError`, and must begin at `next_time`.
 but would refuse such a reader whenever the cut also took far's disk, which the manual promises to survive. The model rejects bounding
 the start by the puts or by the marks, and allowing one read more than the disks know.
 
-An independent tester (a model) of this fix found three holes. An edit let every rank begin where the fastest might (`reads31/03`), and dropped the
+An independent tester (a model) of this fix found four holes. An edit let every rank begin where the fastest might (`reads31/03`), and dropped the
 traces of gets between puts (`04`). It now carries the least of its ranks' traces, so a faster rank must begin at `next_time`. And reads of an `initial`
-file came again unmarked (`05`), since the bound comes with a delivery. They are now all marked after such a cut.
+file came again unmarked (`05`), since the bound comes with a delivery. They are now all marked after such a cut. A synced reader that was killed
+could still skip one read after `down` (`07`), so no new job now takes the next read for begun.
 
 **Test.** `tests/runs/test_skips_after_a_power_cut.py` and `test_marks_after_a_power_cut.py`.

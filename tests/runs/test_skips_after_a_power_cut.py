@@ -129,3 +129,13 @@ def test_an_edit_keeps_where_a_reader_between_puts_stopped(story):
         air.get("ocean", t)
     _, air = join(add_a_component(run, [ocean, air]))
     assert_refused(air, 55), air.get("ocean", 50)
+
+
+def test_nor_may_a_synced_reader_that_was_killed_skip_one_after_down(story):
+    run = story(table("storage", durability="disk") + pair(max_behind=9), brokers=4)
+    ocean, air = join(run)
+    put(ocean, *range(0, 80, 10)), read(air, 0, 10, 20)
+    air._session.wait(air._inputs["ocean"].cursor.carrier)
+    air.abort(), ocean.abort(), run.down()
+    _, air = join(run.up())
+    assert_refused(air, 40), read(air, 30)
