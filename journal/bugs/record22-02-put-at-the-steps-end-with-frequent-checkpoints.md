@@ -11,7 +11,7 @@ due, and the second job fails for the lack of it. 0.6.0 has this too.
 put falls exactly on the end. It is a remnant of `cuts21/06`.
 
 **Fix.** A put that falls exactly on the end is due until the rank's last checkpoint, whatever its period. A seldom put
-for a later time is still not due, since its values would be a guess.
+for a later time is still not due, since its values would be a guess. Nor is one without `--for` (`cuts31/02`).
 
 **Cost.** None. After a rewind such a model still needs `ahead = true`, as the error says.
 

@@ -347,3 +347,40 @@ def test_a_run_keeps_a_cut_from_before_a_guess_however_frequent_its_cuts_are(sto
     run.down()
     assert (done := cli("rewind", "--dir", run.dir, "--to", "31d")).returncode == 0, done.stderr
     assert run_job(62).filled() == pytest.approx(values(59))
+
+
+HOLDS = model("log", reads={"ice": {"every": 5, "between": "hold", "max_behind": 9}})
+
+
+@pytest.mark.parametrize(("checkpoint_every", "lag"), [(5, 0), (5, 10), (10, 0)])
+def test_a_guess_at_the_runs_end_is_not_due_before_the_last_checkpoint(
+    story, checkpoint_every, lag
+):
+    ice = model("ice", puts=True, reads={"air": {"lag": lag}}, checkpoint_every=checkpoint_every)
+    run = story("run.end = 20\n" + model("air", puts=True) + ice + HOLDS)
+    air, ice = run.link("air"), run.link("ice")
+    for t in 0, 10:
+        air.put("out", t, {"x": values(t)})
+        if ice.due("air", t):
+            ice.get("air", t)
+        ice.put("out", t, {"x": values(t)})
+    assert not ice.due("out", 20)
+
+
+@pytest.mark.parametrize("gets", [True, False])
+def test_a_guess_at_the_runs_end_that_could_not_be_foreseen_is_put_again(story, gets):
+    ice = model("ice", puts=True, reads={"air": {"lag": 10}}, checkpoint_every=10)
+    run = story("run.end = 20\n" + model("air", puts=True) + ice + HOLDS)
+    with run.link("air") as air, run.link("ice") as ice:
+        for t in 0, 10, 20:
+            if t < 20:
+                air.put("out", t, {"x": values(t)})
+            if t == 10 or (t and gets):
+                ice.get("air", t)
+            assert ice.due("out", t)
+            ice.put("out", t, {"x": values(t)})
+        ice.checkpoint(20)
+    run.down()
+    run.file.write_text(run.file.read_text().replace("end = 20", "end = 40"))
+    assert cli("up", run.file, "--dir", run.dir).returncode == 0
+    assert run.link("ice").next_time("out") == (30 if gets else 20)

@@ -30,8 +30,8 @@ class ClosingPut:
             bool(spec.checkpoint_every) and not run.end % spec.checkpoint_every
         )
         is_seldom = longest(spec.checkpoint_every) < longest(self._output.every)
-        self._is_far_off = is_seldom and bool(run.end % self._output.every)
-        """Whether the put may lie whole checkpoints past the end, so that no step leads to it."""
+        self._is_far_off = is_seldom and (not in_a_chain or bool(run.end % self._output.every))
+        """Whether no job follows, or the put may lie whole checkpoints past the end."""
         is_needed = any(
             puts_ahead(each) and (each.producer, each.input.output) == (component, name)
             for each in couplings(run.components, all_versions=False).values()
@@ -48,7 +48,7 @@ class ClosingPut:
         """
         output = self._output
         is_in_loop = self._ends_at_checkpoint and checkpoint < output.end and not self._is_far_off
-        if is_in_loop and self._refuses:
+        if is_in_loop:
             first = (self._inputs[name].coupling for name in self._got_first)
             is_in_loop = all(output.end % c.input.every or c.exists(output.end) for c in first)
         return output.end + output.every if output.ahead or is_in_loop else output.end
@@ -73,7 +73,7 @@ class ClosingPut:
         )
         is_guess = end <= time < end + self._output.every and (is_early or lacking)
         if not self._refuses:
-            return bool(is_guess) and ahead
+            return bool(is_guess and (ahead or lacking))
         if is_guess and not ahead:
             raise UsageError(f"the job has ended at t={end}. link.due says which puts to make.")
         if is_early:
