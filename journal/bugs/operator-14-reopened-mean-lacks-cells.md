@@ -13,7 +13,7 @@ missing.
 window that it opens to the twin.
 
 **Cost.** A flag for each cell and twin. A twin is planned only once it has a read. Seams that 0.6.0 made have no twins,
-so the next start makes an edit by itself while such a mean may yet be read. If the run cannot take an edit then, it warns,
+so a start makes an edit by itself (`cuts31/04` says which). If the run cannot take an edit then, it warns,
 and each later start tries again.
 
 **Test.** `test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks` in tests/runs/test_masks_that_an_edit_owes.py.

@@ -124,6 +124,7 @@ def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(story, mon
     with stand_in(globe(6, 4)) as ocean:
         put(ocean, 180)
     job(60, 120)
+    run.down(), run.up()  # An edit now would hide the saved steps.
     filled = job(120, 180)[150]
     np.testing.assert_allclose(filled["x"][0].filled(np.nan), values(130)[1])
     run.down()

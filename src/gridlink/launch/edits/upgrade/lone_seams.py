@@ -11,16 +11,25 @@ def need_twins(folder: RunFolder) -> bool:
 
     Today's edits leave a seam without a twin only if no window's saved puts reach their time. Its
     last window may then be open, but began before, and no other reaches that time.
+
+    An edit hides saved steps until their producer joins. So if it can, it waits for the rewind,
+    after which that producer has to put again.
     """
     run, is_upgrade = folder.manifest().run, folder.manifest().format < FORMAT
     since, lone = run.edited_at or 0, []
     for each in couplings(run.components).values() if cut_period(run) else ():
         if (seams := each.input.seams) and each.spans and not each.input.twin_seams:
             windows = [each.window(end - each.input.every) for end in seams]
-            ended = windows if is_upgrade else windows[:-1]
-            if windows[-1][0] >= since or any(last >= since for _, last in ended):
-                lone.append((each, max(seams)))
+            ended = [last >= since for _, last in windows]
+            shows_later = windows[-1][0] >= since or any(ended[:-1])
+            if shows_later or (is_upgrade and ended[-1]):
+                lone.append((each, max(seams), shows_later and not run.rewinds_by_itself))
     if not lone:
         return False
-    cut = min(StoredRun(folder).view.cuts(), default=run.begin)
-    return any(each.first_after(cut) < end for each, end in lone)
+    view = StoredRun(folder).view
+    cut, rewinds = min(view.cuts(), default=run.begin), view.run.rewinds
+    return any(
+        each.first_after(cut) < end
+        and (not can_wait or any(since <= to and each.first_after(to) < end for to in rewinds))
+        for each, end, can_wait in lone
+    )
