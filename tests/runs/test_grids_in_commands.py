@@ -56,6 +56,16 @@ def test_another_curvilinear_grid_of_the_same_shape_is_refused(story, tmp_path):
     assert_refused(stopped(story, text, Grid.from_file(tmp_path / "a.nc")), "a.nc", "b.nc", "c.nc")
 
 
+def test_so_is_a_region_that_masks_other_cells_of_the_same_rows_and_columns(story, tmp_path):
+    lon, lat = np.meshgrid(LON, LAT)
+    axes = {"lon": ("y x", lon, EAST), "lat": ("y x", lat + lon / 9, NORTH)}
+    write(file := tmp_path / "a.nc", axes)
+    text = text_of(f"gridlink archive --grid {file} --region 0,90,-40,40")
+    run = stopped(story, text, within(Grid.from_file(file), (0, 90, -40, 40)))
+    assert_refused(run, "-40,40", "-39,39", "-40,19")
+    assert cli("check", run.file, "--dir", run.dir, "--remask").returncode == 0
+
+
 def test_a_viewer_whose_grid_is_taken_out_of_its_command_keeps_it(story):
     run = stopped(story, text_of("gridlink view --grid 12x6"), regular_grid(12, 6))
     run.file.write_text(text_of("gridlink view"))

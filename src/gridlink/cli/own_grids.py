@@ -23,13 +23,15 @@ from gridlink.plan.registration_set import whole_grid
 from gridlink.wire.folder import RunFolder
 
 
-def refuse_other_grids(run: RunSpec, folder: RunFolder, home: Path) -> None:
+def refuse_other_grids(run: RunSpec, folder: RunFolder, home: Path, remask: bool) -> None:
     """Before the job, which their joins would end. `home` is the run file's folder."""
     stored = folder.manifest().run.components if has_store(folder) else {}
     for name in stored.keys() & run.components.keys():
         spec = run.components[name]
         is_edited = own_program(spec) and _options(spec) != _options(stored[name])
-        if is_edited and not locks.running(folder) and _has_other_grid(run, name, folder, home):
+        if not is_edited or locks.running(folder):
+            continue
+        if _has_other_grid(run, name, folder, home, remask):
             raise ConfigError(
                 f"the command of {name} has another grid than the one that it joined with. Put "
                 "the old --grid and --region back. Or give the component a new name, and an "
@@ -49,14 +51,17 @@ def _options(spec: ComponentSpec) -> list[str]:
     return [each[1] if each else "" for each in found]
 
 
-def _has_other_grid(run: RunSpec, name: str, folder: RunFolder, home: Path) -> bool:
+def _has_other_grid(run: RunSpec, name: str, folder: RunFolder, home: Path, remask: bool) -> bool:
     with suppress(ConfigError, LookupError):  # It has not joined, or the job says what is wrong.
         (stored_run := StoredRun(folder)).open_states(after_a_crash=True)
         joined = last_ranks(stored_run, name)[0].grids
         for each in couplings(run.components).values():
             if each.consumer == name and each.input.grid in joined.keys() - {SCALARS}:
                 grid = _asked_for(run.components[name], each, stored_run, home)
-                if grid and _differs(grid, joined[each.input.grid].cells):
+                cells = joined[each.input.grid].cells
+                if grid and _differs(grid, cells):
+                    return True
+                if grid and not remask and _masks_other_cells(grid, each, stored_run, home):
                     return True
     return False
 
@@ -75,6 +80,16 @@ def _asked_for(spec: ComponentSpec, read: Coupling, stored: StoredRun, home: Pat
     if re.search(r"[$`]", _command(spec)) and not (given and region):
         return None
     return within(grid, box_of(region)) if grid and region else grid
+
+
+def _masks_other_cells(grid: Grid, read: Coupling, stored: StoredRun, home: Path) -> bool:
+    """By the command's doing, and not since a coast has moved, or after an earlier --remask."""
+    name, view = read.consumer, stored.view
+    old = _asked_for(view.specs[name], read, stored, home)
+    if not old or view.components[name].registration == "open":
+        return False
+    joined = whole_grid([*last_ranks(stored, name).values()], read.input.grid)
+    return not any(np.array_equal(grid.cells().mask, each.cells().mask) for each in (old, joined))
 
 
 def _differs(grid: Grid, cells: Cells) -> bool:

@@ -47,7 +47,7 @@ def command(
             from gridlink.cli.own_grids import refuse_other_grids
             from gridlink.launch.preview import preview
 
-            refuse_other_grids(run, RunFolder(folder), run_file.parent)
+            refuse_other_grids(run, RunFolder(folder), run_file.parent, remask)
             for line in preview(run, RunFolder(folder), remask):
                 typer.echo(line)
         else:

@@ -114,7 +114,7 @@ def command(
     place = RunFolder(folder)
     under_slurm = not (local or brokers or simulate_machines) and in_allocation()
     run = native or described.rehearse(place, restarts > 0, under_slurm)
-    refuse_other_grids(run, place, run_file.parent)
+    refuse_other_grids(run, place, run_file.parent, remask)
 
     def job(redecompose: bool, remask: bool, repeatable: bool) -> int:
         launcher: Launcher
