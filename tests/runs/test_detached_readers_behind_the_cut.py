@@ -63,3 +63,31 @@ def test_one_that_is_past_the_cut_still_needs_a_rewind(story):
         read(log, 0), log.checkpoint(10), read(log, 10), log.detach(), log.checkpoint(20)
     with pytest.raises(gridlink.ReplayMismatch, match="past the last cut, at t=10"):
         run.link("log")
+
+
+def leave_past_the_checkpoint(run):
+    """Gives the producer, at 30. The log's checkpoint is at 10, and its last read at 20."""
+    ocean = run.link("ocean")
+    fast, slow = run.link("log", rank=0, cells=SOUTH), run.link("log", rank=1, cells=NORTH)
+    slow.detach(), slow.checkpoint(10), slow.close()
+    for t in 0, 10, 20:
+        put(ocean, t), read(fast, t, cells=SOUTH), fast.checkpoint(t + 10)
+        if t < 20:
+            ocean.checkpoint(t + 10)
+    fast.detach(), fast.close()
+    return ocean
+
+
+def test_a_rewind_goes_back_to_where_it_can_repeat_the_reads_that_are_forgotten(story):
+    leave_past_the_checkpoint(run := story(logged(2))).close()
+    run.down()
+    assert "Rewound to t=10" in cli("rewind", "--dir", run.dir).stdout
+    ocean = run.up().link("ocean")
+    fast, _ = run.link("log", rank=0, cells=SOUTH), run.link("log", rank=1, cells=NORTH)
+    put(ocean, 10), read(fast, 10, cells=SOUTH)
+
+
+def test_cuts_go_on_after_its_last_read_and_those_before_do_not_come_back(story):
+    run = story("storage.keep_checkpoints = 3\n" + logged(2))
+    leave_past_the_checkpoint(run).checkpoint(30)
+    assert gridlink.RunHandle(run.dir).cuts() == [10, 30]

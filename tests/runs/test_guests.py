@@ -346,3 +346,23 @@ def test_a_closed_rank_that_does_not_come_back_is_awaited_only_for_lost(story):
     puts = Pending(put, ocean, *range(0, 200, 10))
     read(south, *range(0, 200, 10), cells=SOUTH)
     puts.result()
+
+
+def test_nor_for_longer_if_the_other_rank_attaches_again_after_each_timeout(story):
+    run = story(table("timeouts", lost=3) + model("ocean", puts=True))
+    ocean = run.link("ocean")
+    run.guest("probe", SEA, cells=SOUTH, rank=0, ranks=2)
+    run.guest("probe", SEA, cells=NORTH, rank=1, ranks=2).close()
+    puts = Pending(put, ocean, *range(0, 200, 10))
+
+    def has_read_all_in_this_life():
+        south = run.guest("probe", SEA, cells=SOUTH, rank=0, ranks=2)
+        with pytest.raises(gridlink.Timeout):
+            while True:
+                south.get("ocean", south.next_time("ocean"), timeout=0.5)
+        return south.next_time("ocean") == 200
+
+    wait_until(has_read_all_in_this_life)
+    puts.result()
+    has_read_all_in_this_life()
+    assert admin.browse(run.folder, 20).components["probe"].reruns == 1

@@ -200,13 +200,16 @@ def test_a_put_that_was_read_ahead_keeps_no_detach_from_counting(story):
     assert not admin.browse(run.folder, 60).components["air"].is_fed
 
 
-def test_a_reader_that_left_without_the_cuts_checkpoint_stays_out_of_the_rewind(story):
+@pytest.mark.parametrize("last", [0, 10])
+def test_a_reader_that_left_without_the_cuts_checkpoint_repeats_what_is_forgotten(story, last):
     run = run_of(story, "together", {"checkpoint_every": 10, "detach_on_close": True})
     ocean = run.link("ocean")
     with run.link("air") as air:
-        step(ocean, 0), put(ocean, 10), read(air, 0, 10)
-    assert crash_and_rewind(run, ocean) == 10
-    assert run.link("ocean").restart_time == 10
+        step(ocean, 0), put(ocean, 10), read(air, *range(0, last + 1, 10))
+    cut = 0 if last else 10
+    assert crash_and_rewind(run, ocean) == cut
+    assert run.link("ocean").restart_time == cut
+    assert admin.browse(run.folder, 60).components["air"].detached == (last < cut)
 
 
 def test_the_loss_of_both_holders_is_no_bar_to_the_rewind_of_an_inexact_model(story):

@@ -38,17 +38,21 @@ class _Referee(Historian):
     def __init__(self, scenario, copies, random):
         super().__init__(scenario, copies)
         times = {rank: random.randint(1, scenario.steps // 3) for rank in self._ranks("archive")}
-        last = max(times.values())  # While one still reads, all have to take checkpoints.
-        self.plans = {rank: (time, last + random.randint(0, 4)) for rank, time in times.items()}
+        self.plans = {rank: (time, time + random.randint(0, 4)) for rank, time in times.items()}
         """When each rank of the archive detaches, and when it closes."""
-        self.left = set()
+        self.left, self.have_asked = set(), set()
         self.guests = {}
         """The first read under each name. A guest that was dropped comes back under another."""
 
     def joined(self, rank, generation, restart_time, before):
         models = [*self._ranks("ocean"), *self._ranks("air")]
         cuts = {0}.union(set.intersection(*(self._marks[other] for other in models)))
-        is_left_behind = rank[0] == "archive" and restart_time <= max(cuts)
+        if not self.have_asked >= self.plans.keys():
+            super().joined(rank, generation, restart_time, before)
+        own = {0}.union(set.intersection(*(self._marks[other] for other in self.plans)))
+        if rank in self.plans and restart_time not in own:
+            raise Breach("checkpoint", f"{rank} restarts at {restart_time}, which it has not saved")
+        is_left_behind = rank in self.plans and restart_time <= max(cuts)
         if restart_time not in cuts and not is_left_behind:
             raise Breach("checkpoint", f"{rank} restarts at {restart_time}, which is no cut")
 
@@ -88,6 +92,7 @@ class _Model(Inexact):
             self._referee.guests.setdefault(link.component, self._call(link.next_time, INPUT))
         for time in range(start, closes + 1):
             if time == max(start, detaches):
+                self._referee.have_asked.add(self.key)
                 self._call(link.detach)
             if every and time % every == 0 and time > start:
                 self._checkpoint(time)

@@ -24,3 +24,7 @@ def test_a_missing_rule_would_be_noticed(rule, monkeypatch):
     with pytest.raises(Breach):
         for seed in range(200):
             leaving.simulate(seed)
+
+
+def test_a_rank_that_read_past_its_components_checkpoint_reads_again():
+    leaving.simulate(153, harsh=True)
