@@ -108,3 +108,9 @@ class _World(Supervised):
     def __init__(self, scenario, seed, trace):
         super().__init__(scenario, seed, trace)
         self._model, self.referee = _Model, _Referee(scenario, self.referee._copies, self.random)
+
+    def finish(self, seconds=200):
+        if GUEST not in self.ranks:  # It starts after the first fault, and the run ended before.
+            readers = self.referee.readers.items()
+            self.referee.readers = {key: each for key, each in readers if key[:2] != GUEST}
+        super().finish(seconds)
