@@ -17,7 +17,7 @@ with the child that srun forks to end a step after its death. So nothing on the 
 | --- | --- |
 | Runs, and had a supervisor in the last three minutes | The first node has been silent for `lost`, and no supervisor answers by way of the folder |
 | Runs | Slurm has taken the first node from it |
-| Fails, by a signal or with its run not stopped | Within 20 s the first node is set down, or its slurmd misses three knocks, and Slurm is not resting or rebooting it |
+| Fails, by a signal or with its run not stopped | The first node is down, or its slurmd misses three knocks before it has given the node back |
 | Is cancelled, or completes | Never |
 
 | Other ways, not built | Why not |
@@ -26,13 +26,13 @@ with the child that srun forks to end a step after its death. So nothing on the 
 | A witness detaches itself from its step | A cgroup would still hold it |
 | The witnesses end with `run` | A shutdown may let `run` end before the power goes |
 
-**What is left.** A first node that really fails within 20 s of a `scancel --signal` cannot be told from one that shut down. A loss before the
-survey of the networks has ended still has no witness. A step without its srun was run only on Slurm 22.05.
+**What failed.** At first they also requeued a job that had given its first node back. Slurm 22.05 then counts that node again; SchedMD's
+commit 3506ca12ef mends that. If it was set down in the next 20 s, a sound node was not freed, and the job waited: four of twelve runs of `jobs/24`.
 
-Slurm 22.05 miscounts the nodes of a job that is requeued as it completes; SchedMD's commit 3506ca12ef mends that. If the first node is
-set down in the next 20 s, a sound node is not freed, and the job waits for others. That showed in three of six runs with `SlurmdTimeout=20`
-and no node to spare. Without the requeue, those jobs fail.
+**What is left.** So a shutdown whose slurmd outlives the job's processes still ends the job as failed, with no requeue:
+tests/known_issues/test_slow_shutdown_under_slurm.py. A loss before the survey of the networks has ended has no witness. A step without its
+srun was run only on Slurm 22.05.
 
-**Cost.** One more step at each start, about a second. A job whose script dies of a signal keeps three nodes for 20 s more.
+**Cost.** One more step at each start, which was not timed.
 
 **Test.** tests/launch/test_slurm_first_node.py.

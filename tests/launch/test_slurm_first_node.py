@@ -40,10 +40,13 @@ def test_a_shutdown_requeues_the_job_though_each_srun_has_killed_its_step(at_ste
     assert was_requeued(run)
 
 
-def test_so_does_a_slow_one_that_ends_the_script_first(at_step_6, submit):
-    steer = f"""{AT_STEP_6} {terminate("slurm_script", "srun")}
+def test_so_does_one_that_has_ended_the_script_but_not_yet_all_else(at_step_6, submit):
+    steer = f"""{AT_STEP_6}
+        srun --jobid=1 --overlap -N1 -n1 -w node1 sh -c "trap '' TERM; touch slow; sleep 999" &
+        until [ -e slow ]; do sleep 0.1; done
+        {terminate("slurm_script", "srun")}
         while squeue --noheader --states=running | grep -q .; do sleep 0.1; done
-        {terminate("slurmd")} {VERDICT}
+        {lose("node1")} {VERDICT}
     """
     submit(run := at_step_6(), no_kill=True, steer=steer).result()
     assert was_requeued(run)

@@ -154,6 +154,10 @@ class Job:
         state, host, port = _ask("sinfo", "--all", "--noheader", *fields)[:3]
         return state, f"{host}:{port}"
 
+    def holds_first_node(self) -> bool:
+        """A job that ends gives each node back once its slurmd has seen the last process go."""
+        return self.nodes[0] in _hostnames(_ask(*self._squeue, "--format=%N")[0])
+
     def standing(self) -> Standing:
         fields = "--Format=state:20,batchflag:5,restartcnt:10,requeue:5,reason:40;,exit_code:12"
         said, _, code = " ".join(_ask(*self._squeue, fields)).partition(";")

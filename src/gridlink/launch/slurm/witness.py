@@ -34,6 +34,8 @@ _START_SECONDS = 60.0
 _ASK_EVERY = 60.0
 _CHANCE_MISSES = 2
 """Knocks in a row that a busy or restarting slurmd may miss."""
+_RESTED = tuple("~%^")
+"""sinfo's marks for a node that Slurm itself powers down, or reboots."""
 _SHUTDOWN = 180.0
 """Seconds from a node's SIGTERM until its power is off."""
 _VIGIL = 20.0
@@ -120,16 +122,18 @@ class FirstNode:
     def _keep_vigil(self) -> None:
         """A first node that is set down, or shuts down, ends the job by killing its script.
 
-        So does `scancel --signal`, but that leaves slurmd there, unless Slurm then rests the node.
+        So does `scancel --signal`, but then slurmd is there to give the node back. After that, a
+        requeue would make Slurm count the node twice if it is set down, and not free another.
         """
         deadline, misses = time.monotonic() + _VIGIL, 0
         while time.monotonic() < deadline:
             with suppress(GridlinkError):
                 state, slurmd = self._job.first_node()
-                if state.endswith(("~", "%", "^", "@", "!")):  # to be powered down, or rebooted
+                is_down = state.startswith("down")
+                misses = 0 if is_down or _accepts(slurmd) else misses + 1
+                if not (is_down or self._job.holds_first_node()) or state.endswith(_RESTED):
                     return
-                misses = 0 if _accepts(slurmd) else misses + 1
-                if state.startswith("down") or misses > _CHANCE_MISSES:
+                if is_down or misses > _CHANCE_MISSES:
                     return self._requeue()
             time.sleep(_KNOCK_SECONDS)
 

@@ -1,0 +1,17 @@
+"""A first node whose slurmd outlives the job's processes as it shuts down."""
+
+from tests.known_issues.verdict import open_bug, promised
+from tests.launch.test_slurm import submit  # noqa: F401
+from tests.launch.test_slurm_first_node import VERDICT, terminate, was_requeued
+from tests.launch.test_slurm_losses import at_step_6, lose  # noqa: F401
+from tests.launch.test_slurm_spares import AT_STEP_6
+
+
+@open_bug("record3/04")
+def test_a_slow_shutdown_of_the_first_node_requeues_the_job(at_step_6, submit):  # noqa: F811
+    steer = f"""{AT_STEP_6} {terminate("slurm_script", "srun")}
+        while squeue --noheader --format=%N | grep -Eq "node.?1"; do sleep 0.1; done
+        {lose("node1")} {VERDICT}
+    """
+    submit(run := at_step_6(), no_kill=True, steer=steer).result()
+    promised(was_requeued(run), "the job has failed")
