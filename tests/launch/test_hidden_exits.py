@@ -3,6 +3,7 @@
 import pytest
 
 from gridlink.client.calls.exit_note import DETACHING, RAISED, UNWINDING, Ending
+from gridlink.config.command_status import forgives, has_pipe
 from gridlink.launch.supervision.hidden_exits import meant_closes
 from tests.launch.test_closes_and_crashes import CLOSING_IN_FINALLY, reading
 from tests.launch.test_what_counts_as_finished import EVERY_READ, job, notes, with_reader, write
@@ -162,3 +163,27 @@ def test_a_model_that_lacks_only_its_last_checkpoint_must_join_again(start_run):
     before, after = "assert not os.path.exists('torn')", f"t == 30 and once('torn') and {KILL}"
     command = job(lone_model(start_run, "python ocean.py | cat", before, after))
     assert command.wait() == 1 and "had not joined" in command.output
+
+
+def test_a_model_need_take_no_checkpoint_at_the_runs_end(start_run):
+    run = lone_model(start_run, "sh ocean.sh", after="if t == 30: link.close(), sys.exit(99)")
+    (run.path / "ocean.sh").write_text("[ -e done ] && exit 0; python ocean.py; touch done")
+    for _ in range(2):
+        assert "Restarting" not in job(run).result()
+    assert notes(run, "ocean") == [10, 20, 30]
+
+
+@pytest.mark.parametrize(
+    ("command", "is_forgiven", "is_piped"),
+    [
+        ("./m || true", True, False),
+        ("(./m || [ $? = 99 ]) 2>&1 | tee log", True, True),
+        ("{ ./m || :; } >log", True, False),
+        ("(mkdir out || true) && ./m | tee log", False, True),
+        ("LAST=$(cat last || true) ./m | tee log", False, True),
+        ("bash -lc './m | tee log'", False, True),
+        ("./m 'a|b' \"|| true\"", False, False),
+    ],
+)
+def test_only_the_shells_own_words_count(command, is_forgiven, is_piped):
+    assert (forgives(command), has_pipe(command)) == (is_forgiven, is_piped)

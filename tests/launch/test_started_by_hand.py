@@ -7,7 +7,7 @@ import pytest
 from gridlink import Grid, RunStopped
 from tests.harness import wait_until
 from tests.launch.test_what_counts_as_finished import job, write
-from tests.runs.stories import pair
+from tests.runs.stories import model, pair
 
 OCEAN = """
 with join() as link:
@@ -57,6 +57,22 @@ def test_a_job_waits_for_a_checkpoint_after_the_last_read(start_run):
     command = job(run)
     wait_until((run.path / "up").exists)
     with run.join("air", grid=Grid.rectilinear([0, 1], [0, 1])) as air:
+        (run.path / "joined").touch()
+        assert "air has stalled" in command.result()
+        air.abort()
+
+
+def test_a_job_waits_for_the_reader_of_a_closed_producer_that_it_did_not_start(start_run):
+    text = pair(max_behind=8) + model("land", puts=True, command="python land.py")
+    run = start_run('timeouts = { lost = "15s", stalled = "20s" }\n' + text, up=False)
+    write(run, land='with join(): once("up"), until("joined")')
+    command, grid = job(run), Grid.rectilinear([0, 1], [0, 1])
+    wait_until((run.path / "up").exists)
+    with run.join("air", grid=grid) as air:
+        with run.join("ocean", grid=grid) as ocean:
+            for t in 0, 10, 20:
+                ocean.put("out", t, {"x": [[0.0]]})
+        air.get("ocean", 0)
         (run.path / "joined").touch()
         assert "air has stalled" in command.result()
         air.abort()

@@ -62,9 +62,12 @@ class Outcomes:
             is_due = due_at < (run.end or m.ANY) and coupling.exists(unread)
             return is_due and coupling.window(unread)[1] < end
 
-        def lacks_checkpoint(name: str) -> bool:
-            every, last = run.components[name].checkpoint_every, view.components[name].checkpoint
-            return bool(every) and next_due(every, max(last, run.begin)) <= run.end
+        def lacks_checkpoint(rank: RankStatus) -> bool:
+            """At the run's very end, none is due after a close, or in a later job."""
+            every = run.components[rank.component].checkpoint_every
+            last = max(view.components[rank.component].checkpoint, run.begin)
+            is_over = (rank.ended or rank.is_old) and run.end == view.spec.end
+            return bool(every) and next_due(every, last) < run.end + (not is_over)
 
         def why_missing(rank: RankStatus) -> str:
             record, outputs = (
@@ -85,7 +88,7 @@ class Outcomes:
             suspicion = request.suspects.get(rank.component, {}).get(rank.rank, "")
             if rank.state == "closed":
                 have_all_exited = len(named[rank.component]) == run.components[rank.component].ranks
-                is_unsaved = have_all_exited and lacks_checkpoint(rank.component)
+                is_unsaved = have_all_exited and lacks_checkpoint(rank)
                 return suspicion if has_steps_left or is_unsaved else ""
             verdict.sure &= rank.state == "lost"  # Or its last words may be on their way.
             harmless = ["", "GeneratorExit", *["StepReleased"] * (not reads)]
@@ -100,7 +103,7 @@ class Outcomes:
             is_short = run.end and left and (has_ended_none or max(left) >= now)
             if is_short:
                 return f"had neither closed its link nor reached t={run.end}"
-            is_unsaved = lacks_checkpoint(rank.component)
+            is_unsaved = lacks_checkpoint(rank)
             may_read_on = any(can_read(rank, c, past_end=True) for c in inputs)
             return suspicion if has_steps_left or is_unsaved or may_read_on else ""
 
@@ -118,7 +121,7 @@ class Outcomes:
                 reads = [can_read(rank, c) for c in wired if c.consumer == rank.component]
                 puts = [rank.outputs.get(name, 0) < run.end for name in spec.outputs]
                 must_run = has_pipe(spec.command) or bool(spec.checkpoint_every and puts)
-                has_work = {*reads, *puts} == {True} or lacks_checkpoint(rank.component)
+                has_work = {*reads, *puts} == {True} or lacks_checkpoint(rank)
                 is_due = must_run and rank.replaced and has_work
             return "had not joined, though it had steps left" if is_due else ""
 

@@ -80,6 +80,8 @@ class RankStatus(Struct, kw_only=True):
     """Seconds since its process left its brokers, if they saw that."""
     replaced: bool = False
     """Its supervisor has ended this life, and the next has yet to join."""
+    is_old: bool = False
+    """Its last life joined before the brokers last started, or the run was rewound."""
     suspended: bool = False
     """Its process is known to be stopped, by a signal or a debugger."""
 

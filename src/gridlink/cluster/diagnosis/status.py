@@ -146,6 +146,7 @@ def _rank(
         time=report.time,
         one_copy=report.one_copy,
         away=report.away or 0.0,
+        is_old=report.is_old,
         suspended=report.reason == SUSPENDED,
     )
 

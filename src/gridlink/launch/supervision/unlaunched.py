@@ -46,7 +46,7 @@ class Unlaunched:
             log.warning("Waiting for %s, which this job did not start.", ", ".join(sorted(names)))
         # With no end, streams among these components alone might go on for ever.
         end, specs = self._run.end, self._run.components
-        inputs = [each for each in status.inputs if end or each.producer not in self._names]
+        inputs = [each for each in status.inputs if end or each.producer not in names]
         positions = [each.behind for each in inputs], [(r.inputs, r.outputs) for r in live if end]
         if positions != self._positions:
             self._positions, self._moved_at = positions, now
