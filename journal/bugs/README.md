@@ -83,6 +83,13 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A rank that froze while it took files back blocked its replacement](archive21-11-a-frozen-rank-kept-the-lock.md)
 - [A revocation that was cut short left a frozen recorder its open file](archive21-lead-a-revocation-cut-short.md)
 - [All ranks cut the monthly store at once](archive21-lead-all-ranks-cut-the-monthly-store.md)
+- [A restored backup left a guest's valid days in `rewound/`](archive31-01-valid-days-stayed-in-rewound.md)
+- [A guest archiver and the job that started it awaited each other](archive31-02-a-guest-and-its-job-awaited-each-other.md)
+- [A trial that was run twice stayed in a recording](archive31-03-a-repeated-trial-stayed-in-a-recording.md)
+- [A copy in its original's place moved that one's files](archive31-04-a-branch-moved-its-controls-files.md)
+- [A detached archiver kept abandoned days](archive31-05-a-detached-archiver-kept-abandoned-days.md)
+- [A rewind took a valid day out of an archive of 0.5.0](archive31-06-a-rewind-took-a-valid-day-of-0-5-0.md)
+- [HDF5 looped on a damaged heap of a global attribute](archive31-08-hdf5-looped-after-the-opening.md)
 - [An archiver whose ranks shared no folder waited for ever](archiver-without-a-shared-folder.md)
 - [A rewind kept half of the put ahead of its cut, or lacked it](between-put-ahead-of-a-cut.md)
 - [Restarts of a reader between puts](between-restarts-under-harsh-faults.md)
@@ -286,6 +293,12 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A reader that had detached and computed on was dropped from its chain](cuts21-08-detached-reader-never-started-again.md)
 - [After one model had finished, an exact model's crash rewound everything](cuts21-09-exact-crash-rewinds-everything.md)
 - [The upgrade stopped a sound chain with a `"hold"` reader](cuts21-10-upgrade-stops-a-sound-chain.md)
+- [A guest that attached again after each timeout stalled the model](cuts31-01-retrying-guest-stalls-the-model.md)
+- [A put after the loop was saved as a true one at `run.end`](cuts31-02-seldom-closing-put-is-a-guess.md)
+- [A run fails if one rank of a reader with checkpoints detaches and exits](cuts31-03-one-detached-rank-closes.md)
+- [An edit that nobody asked for hid saved steps](cuts31-04-unasked-edit-hides-saved-steps.md)
+- [A detached reader kept reads that a rewind had forgotten](cuts31-05-detached-reader-keeps-abandoned-reads.md)
+- [`check` passed another `--region` that changed only the mask](cuts31-06-check-misses-a-curvilinear-region.md)
 - [`Grid.lon` showed a damaged copy of a large grid](damaged-copy-of-a-grid.md)
 - [An old disk beside a log with one rotten step passed for the whole shard](disks3-01-old-disk-beside-a-rotten-step.md)
 - [A given-up broker that woke made its machine end healthy ranks](disks3-02-given-up-broker-fails-the-run.md)
@@ -420,9 +433,13 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A job that had lost two voters blamed a missing spare](jobs21-09-lost-quorum-blamed-on-a-machine.md)
 - [One finished stream hid a crash before the join](jobs31-01-a-finished-stream-hid-a-crash-before-the-join.md)
 - [A bar in its command failed a model that had finished](jobs31-02-a-bar-failed-a-finished-model.md)
+- [A node that rebooted or was set down as a job started ended the chain](jobs31-03-a-known-loss-at-the-start.md)
 - [A producer that was started by hand held the job for ever](jobs31-04-a-hand-started-producer-held-the-job.md)
 - [A reader that was started by hand was cut off before its checkpoint](jobs31-05-a-hand-started-reader-lost-its-checkpoint.md)
 - [Commands for a backup acted on an original that was moved and renamed](jobs31-06-a-backup-spoke-for-a-moved-original.md)
+- [A model with no checkpoint at the run's end passed for crashed](jobs32-01-a-finished-model-had-to-join-again.md)
+- [Another program's `|| true`, or a pipe in `bash -c`, hid a crash](jobs32-02-words-of-a-command-hid-a-crash.md)
+- [`run` stopped under a reader whose producer was also started by hand](jobs32-03-a-second-reader-by-hand-was-cut-off.md)
 - [`gridlink report` took damaged files as they were](k26-damaged-report-files.md)
 - [A job without a first coordinator, or a holder after a power cut, did not ask for a next one](k34-waits-for-a-first-coordinator.md)
 - [A broker's long turn passes for its death](k35-long-turns.md)
@@ -642,7 +659,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A climatology of snapshots was refused](public-10-climatology-of-snapshots.md)
 - [A steady direction of -20 was put as 340 between records](public-11-signed-directions.md)
 - [Two rivers' month was no mean of their days](public-12-month-of-two-rivers.md)
-- [Maps and means blended directions](public-13-directions-were-blended.md)
+- [Maps and means blend directions](public-13-directions-were-blended.md)
 - [A guest that died inside `attach` held the producers for `stalled`](record-02-a-guest-dies-as-it-attaches.md)
 - [A poll was held by a rank that it did not need](record-03-poll-held-by-unrelated-rank.md)
 - [A poll never learnt that its producer was dead](record-04-poll-never-learns-of-a-death.md)
@@ -672,6 +689,9 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A node that rebooted ended every broker of a Slurm job](record3-01-a-rebooted-node-ended-all-brokers.md)
 - [A machine that came back as its job finished gave 1](record3-02-a-machine-back-at-the-end-gave-1.md)
 - [A node that was lost as a Slurm job started ended the chain](record3-03-a-node-lost-at-the-start.md)
+- [A shutdown of the first node left the job idle](record3-04-shutdown-of-the-first-node.md)
+- [A full disk at a machine's start gave an error that named no file](record3-full-disk-at-a-machines-start.md)
+- [Holders that were lost as a Slurm job stopped ended the chain](record3-holders-lost-as-a-job-stops.md)
 - [A recorded rank without cells crashed at a repeated read](recording-01-rank-without-cells.md)
 - [A recording's label showed every component's env](recording-label-holds-env.md)
 - [After `recover`, a join was never answered](recover-gives-a-life-twice.md)
@@ -786,6 +806,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A kill behind a pipe, after the last put, counted as a finish](tools30-07-a-hidden-kill-at-the-last-checkpoint.md)
 - [An archiver that was killed in the last day passed as finished](tools30-08-a-hidden-kill-before-a-read-at-the-end.md)
 - [`run` stopped the brokers under an archiver that was started by hand](tools30-09-a-hand-started-archiver-was-cut-off.md)
+- [`status` said "Nobody is held up" while a new run waited for a machine](tools30-status-hides-the-awaited-machine.md)
 - [A second edit gave a model the archiver's quantity](tools4-01-second-edit-after-an-archiver.md)
 - [Saved reads were lost when kept weights were replaced](tools4-02-replaced-weights-lose-reads.md)
 - [The archiver kept a wrong factor of 0.4.0](tools4-05-wrong-factor-of-saved-steps.md)
@@ -879,6 +900,10 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A climatology of one year was half a month late](values3-05-climatology-of-one-year.md)
 - [A daily climatology was refused, with advice that failed](values3-08-daily-climatology.md)
 - [Seasons of snapshots in a file each were late](values3-09-split-seasons.md)
+- [Held daily means of output from 01:00 were refused](values31-05-first-day-from-0100.md)
+- [True monthly totals were taken for means](values31-06-true-totals-refused.md)
+- [A month's count was put every day](values31-07-total-with-no-units.md)
+- [A mean of totals passes as a merge's later variable](values31-08-mean-of-totals-in-a-merge.md)
 - [Totals were shared out by CDO's false source areas](values4-02-cdo-source-areas.md)
 - [A stand-in's eastward winds were turned](values4-04-eastward-winds-in-expressions.md)
 - [A merge of a river's outflow and the sea's inflow was refused](values4-05-outflow-and-inflow.md)
