@@ -161,10 +161,12 @@ describes today's system.
 
 | Patch | Its entry |
 | --- | --- |
+| [a-first-start-says-so](paths/a-first-start-says-so.patch) | [New seeds began a new run beside the old one's holders](bugs/failures-07-new-run-beside-the-old.md) |
 | [a-get-waits-for-the-last-receipt](paths/a-get-waits-for-the-last-receipt.patch) | [Two reads come again after a power cut](bugs/two-reads-come-again-after-a-power-cut.md) |
 | [more-time-for-a-broker-that-keeps-coming-back](paths/more-time-for-a-broker-that-keeps-coming-back.patch) | [A shard keeps returning to a saturated link](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
 | [code-pieces](paths/code-pieces.patch) | [The new step on separate machines](separate-machines.md) |
 | [credit-for-a-read-in-doubt](paths/credit-for-a-read-in-doubt.patch) | [A read in doubt is offered again, with a mark](reads-in-doubt.md) |
+| [credit-only-by-receipts](paths/credit-only-by-receipts.patch) | [A close dropped unread steps, though no put followed it](bugs/known-01-a-close-drops-steps-with-no-put.md) |
 | [directions-by-nearest](paths/directions-by-nearest.patch) | [Maps and means blend directions](bugs/public-13-directions-were-blended.md) |
 | [directions-refused-by-the-plan](paths/directions-refused-by-the-plan.patch) | [Maps and means blend directions](bugs/public-13-directions-were-blended.md) |
 | [drafts](paths/drafts.patch) | [Two hops for dense schedules](two-hops.md) |
@@ -182,9 +184,12 @@ describes today's system.
 | [parallel-stages](paths/parallel-stages.patch) | [A holder's disk as a log](holders-log.md) |
 | [patient-digest-writer](paths/patient-digest-writer.patch) | [Answering ranks on native threads](native-lines.md) |
 | [polygons-of-two-sizes](paths/polygons-of-two-sizes.patch) | [Edges that differ by single precision](single-precision-edges.md) |
+| [polygons-onto-lines](paths/polygons-onto-lines.patch) | [Edges that differ by single precision](single-precision-edges.md) |
 | [prefetch-the-interpreter](paths/prefetch-the-interpreter.patch) | [Rebuilding the step](the-step.md) |
 | [put-with-fewer-calls](paths/put-with-fewer-calls.patch) | [One commit for both gets](one-commit-for-gets.md) |
+| [ranks-apart-after-any-edit](paths/ranks-apart-after-any-edit.patch) | [A rewind to an edit's cut gave a reader's faster rank its finished reads again](bugs/edits21-10-rewind-to-an-edit-repeats-reads.md) |
 | [records-due-by-their-age](paths/records-due-by-their-age.patch) | [A stale record](bugs/values5-06-stale-record-for-days.md) |
+| [reduced-by-the-grids-size](paths/reduced-by-the-grids-size.patch) | [A reduced grid is refused if one rank's rows all line up](bugs/methods-03-reduced-grid-in-bands.md) |
 | [relays](paths/relays.patch) | [Two hops for dense schedules](two-hops.md) |
 | [shared-bounds](paths/shared-bounds.patch) | [Searching for spent files](searching-for-spent-files.md) |
 | [spread-far-copies](paths/spread-far-copies.patch) | [The new step on separate machines](separate-machines.md) |

@@ -295,3 +295,12 @@ Independent testers (models), who had written none of these changes, read each. 
 | `core6/06` in `test_guests.py` | A little looser on where the guest begins, but it reads every step |
 | The viewer's case of `lab/04` | Reversed, soundly: the new test starts the viewer, and sees it read |
 | `tests/simulator/leaving.py` | Its author had changed the workload after failing seeds, and that hid `cuts31/03` and `05`. One check was loosened too far |
+| `leaving.py`, once more | The workload is back, and the check stricter. A guest that was never started need not read |
+| `test_a_second_power_cut_does_not_lower_the_bound_below_what_the_first_took` | Weaker: it removes one shard's digests, not all. Another test has the marks with none left, but not the credit |
+| The mutations `a_new_life_s_word_vouches_for_old_reads` and `cursors_are_answered_before_the_sync` | Weaker: they remove three and two rules together, so the first of each is not shown to be tested alone |
+| Slurm's `lose` | Narrower, and truer to a power cut: all processes are stopped first, so none sees another die. The assertions stay |
+| Slurm's `REBOOT` | Narrower: the first node's connections to the rebooted one are reset. None is closed in good order, or stays silent |
+| The broken heap in a large file, once more | Wider by an attribute's heap, but it has other damage, and calls `open_file`, not `Grid.from_file` |
+| `test_directions.py` and `test_views_of_masked_arrays.py` | Weaker, as their fixes were undone. `public/13`, `clients1/13`, `values7/01` and `core8/04` are expected failures again, with fewer cases |
+| The stale records of `test_dates_and_zeros.py`, `test_arrays_as_meant.py` and `test_each_record_as_meant.py` | Weaker, likewise: the refusal comes one put later, and five for a month. The first put past a file's end is an expected failure (`values5/06`) |
+| The reader that left without the cut's checkpoint, in `test_nothing_after_the_cut_is_final.py` | Reversed with its fix: one that has read at the cut now goes back with the run. The old outcome stays for one that has not |

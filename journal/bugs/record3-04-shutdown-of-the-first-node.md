@@ -36,3 +36,6 @@ srun was run only on Slurm 22.05.
 **Cost.** One more step at each start, which was not timed.
 
 **Test.** tests/launch/test_slurm_first_node.py.
+
+The expected failure once passed, in one of five runs: the job was requeued, probably by a broker's task that had outlived the script.
+It now waits until the brokers' steps, and then the job, have ended.

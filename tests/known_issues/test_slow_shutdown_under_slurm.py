@@ -9,9 +9,13 @@ from tests.launch.test_slurm_spares import AT_STEP_6
 
 @open_bug("record3/04")
 def test_a_slow_shutdown_of_the_first_node_requeues_the_job(at_step_6, submit):  # noqa: F811
-    steer = f"""{AT_STEP_6} {terminate("slurm_script", "srun")}
-        while squeue --noheader --format=%N | grep -Eq "node.?1"; do sleep 0.1; done
+    """The brokers' steps end first, since a task that outlived the script might requeue the job."""
+    linger = "sed -i '/^status=/a sleep 999' chain.sbatch;"
+    steer = f"""{AT_STEP_6} {terminate("srun")}
+        while squeue --steps --format=%j | grep -q gridlink.service; do sleep 0.1; done
+        {terminate("slurm_script")}
+        while squeue --noheader --states=running,completing | grep -q .; do sleep 0.1; done
         {lose("node1")} {VERDICT}
     """
-    submit(run := at_step_6(), no_kill=True, steer=steer).result()
+    submit(run := at_step_6(), no_kill=True, within=linger, steer=steer).result()
     promised(was_requeued(run), "the job has failed")
