@@ -10,12 +10,14 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A checkpoint returned with nothing saved](a-checkpoint-returned-unsaved.md)
 - [Another shard acted on a close after the rank had joined again](a-close-outlived-the-next-join.md)
 - [A dead rank's last cursor made its read count](a-cursor-outlived-its-rank.md)
+- [A first get may skip the get that was under way (open)](a-first-get-may-skip-the-get-under-way.md)
 - [A former holder's old disk hid the digests after a power cut](a-former-holder-hid-the-digests.md)
 - [A frozen rank passed for dead after a short outage](a-frozen-rank-passed-for-dead-after-a-short-outage.md)
 - [A get after a take-back was not synced](a-get-after-a-take-back-was-not-synced.md)
 - [A restarted rank could skip one get between puts](a-get-between-puts-could-be-skipped.md)
 - [A get spun for ever at the limit of open files](a-get-spun-at-the-limit-of-open-files.md)
 - [A get that raised had already filled its arrays](a-get-that-raised-had-filled-its-arrays.md)
+- [A guest that dies as its get returns is not dropped (open)](a-guest-that-dies-as-its-get-returns-is-not-dropped.md)
 - [A large piece passed for a silent broker](a-large-piece-passed-for-silence.md)
 - [A late coordinator disowned a copy that `down` had counted](a-late-coordinator-disowned-a-copy.md)
 - [A replay that differed raised `ValueError`](a-mismatch-was-explained-from-released-pages.md)
@@ -89,6 +91,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A copy in its original's place moved that one's files](archive31-04-a-branch-moved-its-controls-files.md)
 - [A detached archiver kept abandoned days](archive31-05-a-detached-archiver-kept-abandoned-days.md)
 - [A rewind took a valid day out of an archive of 0.5.0](archive31-06-a-rewind-took-a-valid-day-of-0-5-0.md)
+- [A crash fails the job just after the archiver is given checkpoints](archive31-07-a-crash-after-checkpoints-are-added.md)
 - [HDF5 looped on a damaged heap of a global attribute](archive31-08-hdf5-looped-after-the-opening.md)
 - [An archiver whose ranks shared no folder waited for ever](archiver-without-a-shared-folder.md)
 - [A rewind kept half of the put ahead of its cut, or lacked it](between-put-ahead-of-a-cut.md)
@@ -440,6 +443,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A model with no checkpoint at the run's end passed for crashed](jobs32-01-a-finished-model-had-to-join-again.md)
 - [Another program's `|| true`, or a pipe in `bash -c`, hid a crash](jobs32-02-words-of-a-command-hid-a-crash.md)
 - [`run` stopped under a reader whose producer was also started by hand](jobs32-03-a-second-reader-by-hand-was-cut-off.md)
+- [A backup in its original's old place speaks for it (open)](jobs32-04-a-backup-in-its-originals-old-place.md)
+- [A forgiven status fails the job if another program follows (open)](jobs32-05-a-forgiven-status-before-another-program.md)
 - [`gridlink report` took damaged files as they were](k26-damaged-report-files.md)
 - [A job without a first coordinator, or a holder after a power cut, did not ask for a next one](k34-waits-for-a-first-coordinator.md)
 - [A broker's long turn passes for its death](k35-long-turns.md)
@@ -660,6 +665,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A steady direction of -20 was put as 340 between records](public-11-signed-directions.md)
 - [Two rivers' month was no mean of their days](public-12-month-of-two-rivers.md)
 - [Maps and means blend directions](public-13-directions-were-blended.md)
+- [A slow third disk slows every synced put (open)](reads31-01-a-slow-third-disk-slows-every-put.md)
+- [A far holder's slow disk slows every get (open)](reads31-06-a-slow-far-disk-slows-every-get.md)
 - [A guest that died inside `attach` held the producers for `stalled`](record-02-a-guest-dies-as-it-attaches.md)
 - [A poll was held by a rank that it did not need](record-03-poll-held-by-unrelated-rank.md)
 - [A poll never learnt that its producer was dead](record-04-poll-never-learns-of-a-death.md)
