@@ -25,7 +25,7 @@ from gridlink.client.link import Link
 from gridlink.client.presence import fence_for
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
-from gridlink.config.coupling import couplings
+from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools
@@ -33,6 +33,7 @@ from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.launch import locks, stop_note
 from gridlink.launch.edits import earlier_states
+from gridlink.launch.edits.past_guests import guest_inputs
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.supervision import notice, staying
 from gridlink.plan.vectors_and_totals import why_no_shares
@@ -118,6 +119,10 @@ class RunHandle:
         view = StoredRun(self._folder).view if is_stored else None
         found = (stored_grids(self._folder, name, view) for name in self.spec().components)
         return {digest for grids in found for digests in grids.values() for digest in digests}
+
+    def guest_inputs(self, name: str) -> list[tuple[Coupling, set[str]]]:
+        """The inputs of that name of the last few guests, also before edits. With their grids."""
+        return guest_inputs(self._folder, name)
 
     def spec(self) -> RunSpec:
         """The resolved run file."""

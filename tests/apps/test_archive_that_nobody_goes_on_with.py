@@ -7,10 +7,11 @@ import sys
 import tempfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 import xarray
 
-from gridlink import RunHandle
+from gridlink import RunHandle, attach
 from gridlink.wire.folder import RunFolder
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import restore
@@ -19,7 +20,9 @@ from tests.apps.test_archive_follows_the_present_history import MANY_CUTS, OCEAN
 from tests.apps.test_archive_formats import opened
 from tests.apps.test_archive_histories import NORTHERN, daily_job, put_daily, rewind
 from tests.apps.test_archive_jobs import copy_of
-from tests.harness import PATIENCE, gridlink_command, wait_until
+from tests.grids.gridfiles import EAST, NORTH, write
+from tests.harness import PATIENCE, cli, gridlink_command, wait_until
+from tests.runs.test_edits import edit, lenient
 
 CRASHES_AT_ITS_END = """
 import gridlink, os
@@ -171,6 +174,58 @@ def test_a_guest_of_0_6_0_loses_just_its_abandoned_days(start_run, options):
     rewind(run, "2d")
     daily_job(run, [2]).result()
     assert days(run.dir / "archive", "ocean_surface") == [0, 1]
+
+
+def come_and_go(run, guests):
+    """The run's records forget all but the last few guests."""
+    run.up()
+    for number in range(guests):
+        inputs = {"sea": {"from": "ocean.surface"}}
+        attach(f"g{number}", inputs, grid=NORTHERN, run=run.dir).detach()
+    run.down()
+
+
+def guest_of_0_6_0(start_run, tmp_path, options):
+    """Its grid file has a mask, which the archive's files do not tell from missing values."""
+    lon, lat = np.arange(30.0, 360, 60), np.arange(-60.0, 90, 60)
+    axes = {"lon": ("lon", lon, EAST), "lat": ("lat", lat, NORTH)}
+    depth = np.where(np.arange(18).reshape(3, 6) % 4, 1.0, np.nan)
+    write(tmp_path / "g.nc", axes | {"depth": ("lat lon", depth)})
+    options = options.replace("FILE", str(tmp_path / "g.nc")).split()
+    guest_job(run := start_run(OCEAN, up=False), range(4), *options)
+    (run.dir / "archive/.gridlink/ocean_surface.writers/ends").unlink()
+    return run
+
+
+@pytest.mark.parametrize(
+    ("options", "is_edited"),
+    [
+        ("--lag 1d --format zarr --region 0,90,-80,80", False),
+        ("--lag 0 --format zarr --region 0,90,-80,80", False),
+        ("--lag 1d --grid FILE", False),
+        ("--lag 1d --grid FILE --format zarr", True),
+    ],
+)
+def test_also_on_a_grid_that_its_files_do_not_give_back(start_run, tmp_path, options, is_edited):
+    run = guest_of_0_6_0(start_run, tmp_path, options)
+    if is_edited:
+        edit(run, lenient(MEANS)).up().down()
+    rewind(run, "2d")
+    assert days(run.dir / "archive", "ocean_surface") == [0, 1]
+
+
+@pytest.mark.parametrize("format", ["netcdf4", "zarr"])
+def test_and_when_the_runs_records_have_forgotten_it(start_run, tmp_path, format):
+    options = f"--lag 1d --region 0,90,-80,80 --format {format}"
+    come_and_go(run := guest_of_0_6_0(start_run, tmp_path, options), 10)
+    assert not RunHandle(run.dir).guest_inputs("ocean_surface")
+    rewind(run, "2d")
+    assert days(run.dir / "archive", "ocean_surface") == [0, 1]
+
+
+def test_where_nothing_tells_its_lag_the_rewind_says_that_a_day_may_be_valid(start_run, tmp_path):
+    come_and_go(run := guest_of_0_6_0(start_run, tmp_path, "--lag 1d --grid FILE"), 10)
+    assert "still valid" in cli("rewind", "--dir", run.dir, "--to", "2d").stderr
 
 
 def test_a_rewind_leaves_a_present_input_of_0_5_0_to_its_archiver(start_run):

@@ -4,9 +4,9 @@ import shutil
 
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_files_moved_away import MEANS, to_tape
-from tests.apps.test_archive_follows_the_present_history import OCEAN, back_up
+from tests.apps.test_archive_follows_the_present_history import back_up
 from tests.apps.test_archive_histories import daily_job, means, rewind
-from tests.apps.test_archive_that_nobody_goes_on_with import days, guest_job
+from tests.apps.test_archive_that_nobody_goes_on_with import come_and_go, days, guest_of_0_6_0
 from tests.known_issues.verdict import open_bug, promised
 
 
@@ -43,8 +43,9 @@ def test_a_backup_by_0_6_0_gets_its_month_though_the_files_are_gone(start_run, t
 
 
 @open_bug("archive21-01-a-valid-day-taken-back")
-def test_a_rewind_leaves_the_last_valid_day_in_a_regional_store_of_a_guest_of_0_6_0(start_run):
-    options = "--lag", "1d", "--format", "zarr", "--region", "0,90,-80,80"
-    guest_job(run := start_run(OCEAN, up=False), range(4), *options)
-    (run.dir / "archive/.gridlink/ocean_surface.writers/ends").unlink(), rewind(run, "2d")
+def test_a_rewind_leaves_the_last_valid_day_of_a_forgotten_guest_on_a_masked_grid(
+    start_run, tmp_path
+):
+    come_and_go(run := guest_of_0_6_0(start_run, tmp_path, "--lag 1d --grid FILE"), 10)
+    rewind(run, "2d")
     promised((left := days(run.dir / "archive", "ocean_surface")) == [0, 1], left)

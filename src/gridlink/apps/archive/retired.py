@@ -33,6 +33,10 @@ from gridlink.util.fence import as_visitor
 log = logging.getLogger(__name__)
 _History = Callable[[], tuple[tuple[str, ...], tuple[int, ...]]]
 """As `RunHandle.history`."""
+_ENDS_AT_THE_CUT = (
+    "%s: an earlier release wrote %s, and its lag is not on record. So what ends just at the cut "
+    "moves to rewound/ too. If it was read with a --lag, that much is still valid."
+)
 
 
 def take_back_retired(consumer: Consumer, out: Path, contents: Mapping[str, str]) -> None:
@@ -88,11 +92,13 @@ def _visit(
             if not goes_on and files(out).unheeded(rewinds):
                 if (is_open := files(out).writers.ends_are_open()) is None:
                     is_open = were_open(handle, out, name, content, archivers)
-                if not any(names for _, names in files(out).abandoned(rewinds, is_open)):
+                if not (taken := files(out).count_abandoned(rewinds, bool(is_open))):
                     continue
                 if contents or is_own or has_written(handle, out):
+                    if is_open is None and taken > files(out).count_abandoned(rewinds, True):
+                        log.warning(_ENDS_AT_THE_CUT, out, name)
                     with exclusively(files(out).writers.lock, shared=True):
-                        as_visitor(out, PASSES, partial(_take_back, files, history, is_open))
+                        as_visitor(out, PASSES, partial(_take_back, files, history, bool(is_open)))
                 else:
                     log.warning(
                         "%s has %s from before a rewind. It is left as it is, since the run's "
@@ -137,6 +143,9 @@ class _Files:
             for series in Series(*where), ZarrSeries(*where, f"{self._name} at t={{}}".format):
                 found.append((series, series.ending_from(min(cuts) + is_open)))
         return found
+
+    def count_abandoned(self, rewinds: tuple[int, ...], is_open: bool) -> int:
+        return sum(len(names) for _, names in self.abandoned(rewinds, is_open))
 
     def entries(self) -> set[str]:
         return {entry.name for entry in entries_in(self._folder)}

@@ -5,7 +5,7 @@ import logging
 import os
 import re
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -53,6 +53,9 @@ class Series:
         with suppress(OSError, RuntimeError), dataset(self._folder / name) as file:
             return {n: each[:] for n, each in file.variables.items() if "time" in each.dimensions}
         return {}
+
+    def file(self, name: str) -> AbstractContextManager[Path]:
+        return nullcontext(self._folder / name)
 
     def publish(self, draft: Path, name: str) -> None:
         """A file that has the name already is taken back, unless it has the very same bytes."""

@@ -1,14 +1,16 @@
 """Whether an earlier release's files lack the put at the end of their bounds. It left no note.
 
-That follows from the input's `lag`. A component's is in an earlier run file. A guest's is in none,
-but its work folder is named by a hash of its input and grid. So the input is made again from what
-a file shows, with the lag in question, and the hash says whether that is right.
+That follows from the input's `lag`. A component's is in an earlier run file. A guest's work folder
+is named by a hash of its input and grid, which says whether a guess at them is right. The run's
+records may still have both. If not, they are made again from a file, with the lag in question.
 """
 
 from collections.abc import Collection, Iterator
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from itertools import product
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from gridlink import Grid, RunHandle
 from gridlink.apps.archive.place import before_edits, content_hash, ends_are_open
@@ -24,8 +26,8 @@ _MONTH = 30.4 * 86400
 
 def were_open(
     handle: RunHandle, out: Path, name: str, content: str, archivers: Collection[str]
-) -> bool:
-    """In doubt they were not, so that no abandoned value stays."""
+) -> bool | None:
+    """None in doubt."""
     was = [each for archiver in archivers for each in before_edits(handle, archiver, name)]
     now = handle.spec().components
     readers = (inputs_of(now, each) for each in now if not now[each].outputs)
@@ -33,16 +35,24 @@ def were_open(
     if {*map(ends_are_open, was)} == {True}:
         return True
     token = handle.token()
+
+    def is_it(read: InputSpec, digest: str) -> bool:
+        forms = read, replace(read, vectors=())
+        return any(content_hash(token, each, digest).startswith(content) for each in forms)
+
+    for coupling, digests in handle.guest_inputs(name):
+        if any(is_it(coupling.input, digest) for digest in digests):
+            return ends_are_open(coupling)
     for series in Series(name, out, out), ZarrSeries(name, out, out, str):
         for file in series.names()[-1:]:
             if "time_bnds" in (record := series.record(file)):
                 begin, end = map(int, record["time_bnds"].ravel())
                 reads = _lagged_inputs(handle, name, record, end - begin)
                 shapes = {values.shape for values in record.values()}
-                for read, digest in product(reads, {*_digests(handle, out / file, shapes)}):
-                    if content_hash(token, read, digest).startswith(content):
-                        return True
-    return False
+                digests = {*_digests(handle, series.file(file), shapes)}
+                if any(is_it(read, digest) for read, digest in product(reads, digests)):
+                    return True
+    return False if was else None
 
 
 def _lagged_inputs(
@@ -61,12 +71,14 @@ def _lagged_inputs(
                 yield handle.guest_spec("guest_archiver", asked).inputs[name]
 
 
-def _digests(handle: RunHandle, file: Path, shapes: Collection[tuple[int, ...]]) -> Iterator[str]:
+def _digests(
+    handle: RunHandle, file: AbstractContextManager[Path], shapes: Collection[tuple[int, ...]]
+) -> Iterator[str]:
     """Of the grids that the file may be on: a source's, one of its size, or the one that it has."""
     yield from handle.grid_digests()
     yield from (regular_grid(shape[-1], shape[-2]).digest for shape in shapes if len(shape) > 2)
-    with suppress(GridlinkError):
-        shown = Grid.from_file(file)
+    with suppress(Exception), file as path:  # A user may have changed a store in any way.
+        shown = Grid.from_file(path)
         yield shown.digest
         if shown.is_rectilinear:
             lon, lat = (each.reshape(shown.shape) for each in shown.cells().centres())

@@ -2,8 +2,10 @@
 
 import logging
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from gridlink.apps.archive.series import Move, Record, order
 from gridlink.apps.archive.zarr_store import ZarrStore
@@ -31,6 +33,14 @@ class ZarrSeries:
     def record(self, name: str) -> Record:
         holders = (store for store in self._stores().values() if name in store.names())
         return next((store.record(name) for store in holders), {})
+
+    @contextmanager
+    def file(self, name: str) -> Iterator[Path]:
+        """One that has the record and the grid, for the while."""
+        store = next(each for each in self._stores().values() if name in each.names())
+        with TemporaryDirectory() as scratch:
+            store.export(name, file := Path(scratch, "record.nc"))
+            yield file
 
     def publish(self, draft: Path, name: str) -> None:
         """Records from that time on are taken back, unless this is one of them over again."""

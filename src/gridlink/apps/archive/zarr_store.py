@@ -58,6 +58,24 @@ class ZarrStore:
                 found[key] = np.reshape(values, [1, *shape[1:]])
         return found
 
+    def export(self, name: str, file: Path) -> None:
+        """The grid and one record, as a netCDF file."""
+        metadata, record = self._metadata(), self.record(name)
+        with dataset(file, "w") as out:
+            for key in sorted({path.partition("/")[0] for path in metadata if "/" in path}):
+                array, labels = metadata[f"{key}/.zarray"], dict(metadata[f"{key}/.zattrs"])
+                dimensions, dtype = labels.pop("_ARRAY_DIMENSIONS"), array["dtype"]
+                sizes = dict(zip(dimensions, array["shape"], strict=True))
+                if "time" not in sizes:
+                    record[key] = _unpacked(self._path / key / _key([], len(sizes)), dtype)
+                for each in sizes.keys() - out.dimensions.keys():
+                    out.createDimension(each, 1 if each == "time" else sizes[each])
+                if key in record:
+                    fill = None if array["fill_value"] == "NaN" else array["fill_value"]
+                    variable = out.createVariable(key, dtype, dimensions, fill_value=fill)
+                    variable.setncatts(labels)
+                    variable[:] = record[key].reshape(variable.shape)
+
     def has(self, draft: Path) -> bool:
         with dataset(draft) as source:
             times = self._times(metadata := self._metadata(), "time")

@@ -1,0 +1,39 @@
+"""What guests have read. The records keep the last few that have left, until an edit."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+
+from gridlink.client import admin
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.config.coupling import Coupling, inputs_of
+from gridlink.errors import GridlinkError
+from gridlink.launch import locks
+from gridlink.launch.edits.earlier_states import PREFIX
+from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.wire.folder import RunFolder
+
+
+def guest_inputs(folder: RunFolder, name: str) -> list[tuple[Coupling, set[str]]]:
+    """Each with the digests of its grid."""
+    found = []
+    for view in _views(folder):
+        for guest in filter(view.is_guest, view.components):
+            if coupling := inputs_of(view.specs, guest).get(name):
+                shards = view.footprints.get(guest, {}).values()
+                grids = (shard.grids[coupling.input.grid] for shard in shards)
+                found.append((coupling, {digest for each in grids for digest in each.digests}))
+    return found
+
+
+def _views(folder: RunFolder) -> Iterator[ClusterMetadata]:
+    """Those that can be had. A stopped machine's folder may have no records."""
+    run = folder.manifest().run
+    for place in (
+        folder,
+        *(RunFolder(folder.path / f"{PREFIX}{s.number}") for s in run.earlier or ()),
+    ):
+        with suppress(GridlinkError):
+            if locks.running(place):
+                yield admin.browse(place, max(20, run.lost))
+            elif place.store_file.exists():
+                yield StoredRun(place).view
