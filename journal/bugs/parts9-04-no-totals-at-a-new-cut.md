@@ -28,8 +28,15 @@ chain, and misses killed jobs and live backups.
 
 **Its cost.** With `--monthly` and an outside `--out`, each read's totals are written and synced twice, and take their room twice. It was not timed.
 
-**Still open** where neither totals nor files exist, as in a backup by 0.6.0: there is nothing to count.
-tests/known_issues/test_archives_of_0_6_0.py shows it.
+**Third fix.** Without totals, the month was lost in silence until its last day, and was then said to be "read only in part". A life
+counted the files only once, so fetching them from tape did not help before the next job. Now the first read that cannot be counted names the
+missing file, and the files are counted again at the month's last read. That costs one more try in such a month.
 
-**Tests.** `tests/apps/test_archive_recounts_a_month.py`, and `test_a_backup_has_its_months_totals_though_the_files_are_gone` in
+**Still open** if the files do not come back, and no fix is possible. The days before the cut are then in three places. The run has released
+their steps. Their digests give no values. The later totals have them only summed with abandoned days, whose files are gone too.
+Holding the run until the files return was rejected, since they may have been deleted on purpose. tests/known_issues/test_archives_of_0_6_0.py
+shows it for a backup and for a rewind.
+
+**Tests.** `tests/apps/test_archive_asks_for_a_months_files.py`, whose first two were seen to fail without the third fix,
+`tests/apps/test_archive_recounts_a_month.py`, and `test_a_backup_has_its_months_totals_though_the_files_are_gone` in
 tests/apps/test_archive_follows_the_present_history.py.

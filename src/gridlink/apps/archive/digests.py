@@ -32,6 +32,9 @@ class Digests:
         """Gives `unknown` for a read that was counted with other ranks."""
         return noted == _digest(extents) if any(noted := self._noted(number)) else unknown
 
+    def knows(self, number: int) -> bool:
+        return any(self._noted(number))
+
     def _noted(self, number: int) -> bytes:
         with suppress(FileNotFoundError), self._file.open("rb") as file:
             return os.pread(file.fileno(), _SIZE, number * _SIZE)

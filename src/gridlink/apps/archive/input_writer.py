@@ -52,8 +52,10 @@ class InputWriter:
         self._months: dict[range, list[Month]] = {}
         self._counted: dict[range, int] = {}
         """By band, the last read that this life has taken into its totals."""
-        self._recounted: dict[range, str] = {}
-        """By band, the last month whose files could not be counted."""
+        self._recounted: dict[range, tuple[str, str]] = {}
+        """By band, the last month whose files could not be counted, and any file that was gone."""
+        self._missed = ""
+        """The last month for which this life has asked for its files."""
         self._written: tuple[int, list[str]] = -1, []
         """The last read that this rank wrote, and the kinds of its drafts."""
         self._found: list[str] | None = place.steps.names()
@@ -204,7 +206,9 @@ class InputWriter:
             return [(band, extents)], []
         self._uncount(t, band, extents, is_same or self._counted.get(band) == t)
         self._counted[band] = t
-        return [(band, extents)], list(self._count(t, band, frame, layout))
+        whole = list(self._count(t, band, frame, layout))
+        self._ask_for_files(t, band)
+        return [(band, extents)], whole
 
     def _uncount(self, t: int, band: range, extents: Extents, is_same: bool) -> None:
         """Bring the totals to where this read begins. With no digest of it, `is_same` decides."""
@@ -249,17 +253,31 @@ class InputWriter:
 
     def _recount(self, t: int, band: range) -> Month | None:
         """The totals up to this read, if the month's files still have what was read."""
-        place = self._place
-        if self._recounted.get(band) != place.month_of(t):
+        place, (begin, end) = self._place, self._place.bounds(t)
+        has_failed = self._recounted.get(band, ("", ""))[0] == place.month_of(t)
+        if not has_failed or end == month_around(place.run, begin)[1]:  # They may be back by then.
             month = Month(
                 place.run, self._coupling, place.work, band, band.start, place.meaning, place.spare
             )
-            reads = earlier_reads(place, self._version(t)[1], t, band)
-            with suppress(Uncountable):
-                month.recount(t, place.bounds(t)[0], reads)
+            try:
+                month.recount(t, begin, earlier_reads(place, self._version(t)[1], t, band))
                 return month
-            self._recounted[band] = place.month_of(t)
+            except Uncountable as error:
+                self._recounted[band] = place.month_of(t), error.gone
         return None
+
+    def _ask_for_files(self, t: int, band: range) -> None:
+        """As soon as it is known that nothing else can give the month a mean."""
+        month, gone = self._recounted.get(band, ("", ""))
+        if not gone or month != self._place.month_of(t) or month == self._missed:
+            return
+        if not all(each.has_passed(self._place.bounds(t)[1]) for each in self._totals(band)):
+            self._missed = month
+            log.warning(
+                "%s: the totals for monthly/%s were not kept up to this read, and %s is gone. The "
+                "month gets a mean only if all its files are back in %s by its last read.",
+                *(self._coupling.key, month, gone, self._place.out),
+            )
 
     def _count(
         self, t: int, band: range, frame: Frame, layout: Layout

@@ -166,7 +166,8 @@ class Month:
             if begin != first and self._reach != (first, begin):
                 if end == last:
                     month = date_of(self._run, first).strftime("%Y-%m")
-                    log.warning("%s: no mean for %s, read only in part", self._coupling.key, month)
+                    why = "it was read only in part, or its totals and some files are gone"
+                    log.warning("%s: no mean for %s: %s", self._coupling.key, month, why)
                 return None
             self._count(first, begin, end, frame, {} if begin == first else self._same_meaning())
         return (first, last) if end == last else None

@@ -13,6 +13,10 @@ from gridlink.dates import month_around
 class Uncountable(Exception):
     """A file is gone, or is not known to have what was read, in the present meaning."""
 
+    def __init__(self, gone: str = "") -> None:
+        self.gone = gone
+        """The file, if it was written here, and cannot be read now."""
+
 
 def earlier_reads(place: Place, layout: Layout, t: int, cells: range) -> Iterator[Frame]:
     """Those of its month before the one at `t`, latest first."""
@@ -27,7 +31,8 @@ def earlier_reads(place: Place, layout: Layout, t: int, cells: range) -> Iterato
         if place.plain or end != reach or begin < place.run.begin:
             raise Uncountable
         if not layout.fits(record := place.steps.record(place.file_of(t))):
-            raise Uncountable
+            was_here = any(Digests(place.work, band).knows(number) for band in bands)
+            raise Uncountable(place.file_of(t) if was_here and not record else "")
         vouched = cells.start
         for band in bands:
             extents = layout.extents(begin, end, layout.frame(t, record, band), band)
