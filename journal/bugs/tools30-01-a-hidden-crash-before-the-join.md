@@ -10,10 +10,16 @@
 
 **Fix.** A rank that has joined before, and has steps left in every stream, must join again if its command has a pipe or
 it is a model with checkpoints. Behind a pipe, so must some rank of a new component. This needs nothing of the program,
-so it also catches one that is not found. It misses a first start that fails inside a script which hides the status, and
-a later start of a producer in a run with no end. Those look like ranks with nothing to do.
+so it also catches one that is not found.
 
-**Cost.** Such a command that skips its work on purpose needs `|| true`.
+That first fix missed a script that hides the status, since a script may also leave its rank to start in the background, and a restart
+would then run it twice. Now such a rank is only awaited. If it has still not joined when the last task has ended, the job fails, with no
+restart. A producer that was cut short in this job has steps left, even in a run with no end.
 
-**Test.** `test_a_hidden_crash_before_a_later_join_is_restarted` and the two after it, in
-`tests/launch/test_hidden_exits.py`. `tests/known_issues/test_crashes_before_a_join.py` has the rest.
+A command that is only a Python program is believed, since its 0 is its own. So is a rank that has never joined, beside others of
+its component that have: the component may leave it out.
+
+**Cost.** Such a command that skips its work on purpose needs `|| true`. A job with an awaited rank asks the coordinator once more.
+
+**Test.** In `tests/launch/test_hidden_exits.py`: `test_a_hidden_crash_before_a_later_join_is_restarted` and the seven after it. Those that
+expect a failed job were seen to fail without the fix.

@@ -1,4 +1,4 @@
-"""A command's words, and a folder's place, may mislead."""
+"""A folder's place may mislead."""
 
 import shutil
 
@@ -8,8 +8,6 @@ from tests.known_issues.verdict import open_bug, promised
 from tests.launch.test_folders_name_their_run import _sockets, old, renamed  # noqa: F401
 from tests.launch.test_identity_apart import start
 from tests.launch.test_voters import voters
-from tests.launch.test_what_counts_as_finished import job, write
-from tests.runs.stories import model
 
 
 @open_bug("jobs32/04")
@@ -24,14 +22,3 @@ def test_a_backup_in_its_originals_old_place_does_not_speak_for_it(old):  # noqa
     voters(folder)
     done = cli("detach", "air", "--dir", backup)
     promised(done.returncode, done.stdout)
-
-
-@open_bug("jobs32/05")
-def test_a_status_stays_forgiven_if_another_program_follows(start_run):
-    text = model("ocean", puts=True, command="python ocean.py || test $? = 99 && echo done")
-    run = start_run(text, up=False)
-    write(run, ocean='with join() as link: link.put("out", 0, {"x": [0.0]})\nsys.exit(99)')
-    command = job(run)
-    status = command.wait()
-    promised("had itself exited with 99" not in command.output, command.output)
-    assert status == 0, command.output

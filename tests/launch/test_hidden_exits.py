@@ -105,6 +105,9 @@ with join() as link:
 """
 
 
+SHORT_OCEAN = 'with join() as link:\n    for t in link.times(10): link.put("out", t, {"x": [0.0]})'
+
+
 def lone_model(start_run, command, before="", after=""):
     text = model("ocean", puts=True, command=command, checkpoint_every=10)
     run = start_run(f"run.end = 40\n{text}", up=False)
@@ -131,6 +134,70 @@ def test_a_hidden_crash_before_a_later_join_is_restarted(start_run, command):
 def test_a_program_that_cannot_start_behind_a_pipe_fails_its_job(start_run):
     command = job(lone_model(start_run, "./missing | cat"))
     assert command.wait() == 1 and "had not joined" in command.output
+
+
+@pytest.mark.parametrize("command", ["sh ocean.sh", "python ocean.py; echo done"])
+def test_a_hidden_crash_before_a_first_join_fails_the_job(start_run, command):
+    command = job(lone_model(start_run, command, before="1 / 0"))
+    assert command.wait() == 1 and "had not joined" in command.output
+    assert "ZeroDivisionError" in command.output
+
+
+def test_so_does_that_of_a_reader_whose_producer_has_room_to_finish(start_run):
+    run = with_reader(start_run, "1 / 0", "run.end = 20", command=SCRIPT)
+    write(run, ocean=SHORT_OCEAN)
+    (run.path / "air.sh").write_text(PIPED)
+    assert (command := job(run)).wait() == 1 and "air rank 0 gave the status 0" in command.output
+
+
+def test_so_does_that_of_a_restarted_reader_without_checkpoints(start_run):
+    air = "assert once('first')\n" + READER.format(KILL)
+    run = with_reader(start_run, air, command=SCRIPT)
+    (run.path / "air.sh").write_text(PIPED)
+    assert (command := job(run)).wait() == 1 and "had not joined" in command.output
+
+
+def test_so_does_that_of_a_restarted_producer_in_a_run_without_an_end(start_run):
+    text = model("ocean", puts=True, command="python ocean.py | cat", checkpoint_every=10)
+    run = start_run(text, up=False)
+    write(run, ocean=CHECKPOINTING.format(before="assert once('first')", after=KILL))
+    assert (command := job(run)).wait() == 1 and "had not joined" in command.output
+
+
+def test_a_script_may_leave_its_rank_to_join_from_the_background(start_run):
+    air = """
+script = os.getppid()
+once("started")
+while os.getppid() == script: time.sleep(0.05)
+""" + READER.format("pass")
+    script = "setsid python air.py >/dev/null 2>&1 &\nuntil [ -e started ]; do sleep 0.1; done"
+    run = with_reader(start_run, air, command=SCRIPT)
+    (run.path / "air.sh").write_text(script)
+    assert "Restarting" not in job(run).result()
+    assert notes(run, "air")[:10] == EVERY_READ[:10]
+
+
+def test_a_status_stays_forgiven_if_another_program_follows(start_run):
+    text = model("ocean", puts=True, command="python ocean.py || test $? = 99 && echo done")
+    run = start_run(text, up=False)
+    write(run, ocean='with join() as link: link.put("out", 0, {"x": [0.0]})\nsys.exit(99)')
+    job(run).result()
+
+
+@pytest.mark.parametrize(
+    ("command", "forgiven"),
+    [
+        ("./m || test $? = 99 && echo done", {99}),
+        ('./m || [ "$?" -eq 99 ]; echo done', {99}),
+        ("(./m || [ $? = 99 ]) | tee log", {99}),
+        ("./m || [ $? = 99 -o $? = 3 ] && ./tidy", {3, 99}),
+        ("(./fetch || [ $? = 3 ]) && ./m || true", {1, 3, 99}),
+        ("./m || test -e done", {1, 3, 99}),
+        ("./m; [ $? = 1 ] && echo crashed; echo done", set()),
+    ],
+)
+def test_a_clause_forgives_the_statuses_that_it_names(command, forgiven):
+    assert {status for status in (1, 3, 99) if forgives(command, status)} == forgiven
 
 
 def test_a_model_that_finds_its_work_done_need_not_join(start_run):

@@ -17,6 +17,7 @@ from gridlink.config.times.periods import next_due
 from gridlink.wire import messages as m
 from gridlink.wire.status import RankStatus, Status
 
+UNJOINED = "had not joined, though it had steps left"
 _ENDINGS = ("EndOfStream", "RunStopped")
 """A program may leave its `with` block by these, and has then done all that it can."""
 
@@ -107,29 +108,33 @@ class Outcomes:
             may_read_on = any(can_read(rank, c, past_end=True) for c in inputs)
             return suspicion if has_steps_left or is_unsaved or may_read_on else ""
 
-        def why_unjoined(rank: RankStatus) -> str:
-            """One that finds its work done need not join, nor one that its component leaves out."""
+        def must_join(rank: RankStatus) -> bool:
+            """One that finds its work done need not, nor one that its component leaves out."""
             spec, record = run.components[rank.component], view.components[rank.component]
             if is_only_python(spec.command) or forgives(spec.command):
-                return ""
+                return False
             if record.detached or rank.rank in record.detached_ranks:
-                return ""
+                return False
             if not rank.life:
-                has_streams = bool(spec.inputs or spec.outputs)
-                is_due = has_streams and has_pipe(spec.command) and rank.component not in joined
-            else:
-                reads = [can_read(rank, c) for c in wired if c.consumer == rank.component]
-                puts = [rank.outputs.get(name, 0) < run.end for name in spec.outputs]
-                must_run = has_pipe(spec.command) or bool(spec.checkpoint_every and puts)
-                has_work = {*reads, *puts} == {True} or lacks_checkpoint(rank)
-                is_due = must_run and rank.replaced and has_work
-            return "had not joined, though it had steps left" if is_due else ""
+                return bool(spec.inputs or spec.outputs) and rank.component not in joined
+            reads = [can_read(rank, c) for c in wired if c.consumer == rank.component]
+            was_cut_short = not (run.end or rank.is_old or rank.ended)
+            puts = [was_cut_short or rank.outputs.get(name, 0) < run.end for name in spec.outputs]
+            return rank.replaced and ({*reads, *puts} == {True} or lacks_checkpoint(rank))
 
         joined = {rank.component for rank in status.ranks if rank.life}
         for rank in () if view.run.stopping else status.ranks:
             if rank.rank not in named.get(rank.component, ()):
                 continue
-            if why := why_missing(rank) if self._is_present(rank) else why_unjoined(rank):
+            why, spec = "", run.components[rank.component]
+            if self._is_present(rank):
+                why = why_missing(rank)
+            elif must_join(rank):
+                if has_pipe(spec.command) or (rank.life and spec.checkpoint_every and spec.outputs):
+                    why = UNJOINED
+                else:  # Its script may have left it to start in the background.
+                    verdict.awaited.setdefault(rank.component, []).append(rank.rank)
+            if why:
                 verdict.missing.setdefault(rank.component, {})[rank.rank] = why
         return verdict
 

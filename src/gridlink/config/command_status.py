@@ -7,6 +7,8 @@ _FORGIVES = re.compile(
     r"\|\|\s*(?:true|:|exit\s+0|(?:test|\[)\s[^|;&)\n]*)[\s;)}]*(?:[\d&]?>[>&]?\s*[^\s|]+\s*)*(?:$|\|)"
 )
 """With nothing after it but a pipe. Otherwise it is another program's failure that is forgiven."""
+_TEST = re.compile(r"\|\|\s*(?:test|\[\[?)\s[^|;&)\n]*")
+_STATUS_IS = re.compile(r"""\$\?"?\s+(?:==?|-eq)\s+["']?(\d+)""")
 _INNER_SHELL = re.compile(r"""\b(?:ba|da|k|z)?sh\s+-\w*c\s+(['"])(.*?)\1""", re.DOTALL)
 _PIPE = re.compile(r"(?<![|>])\|(?!\|)")
 _QUOTED = re.compile(r"""\\.|'[^']*'|"[^"]*"|`[^`]*`|\$\([^()]*\)""")
@@ -17,9 +19,17 @@ def is_only_python(command: str) -> bool:
     return bool(_ONLY_PYTHON.fullmatch(command))
 
 
-def forgives(command: str) -> bool:
-    """Whether it turns a failing status into 0 on purpose."""
-    return bool(_FORGIVES.search(_shell_words(command)))
+def forgives(command: str, status: int | None = None) -> bool:
+    """Whether it turns this failing status, or some, into 0 on purpose.
+
+    A clause that names its statuses forgives those wherever it stands, and no others.
+    """
+    tests = [test for test in _TEST.findall(command) if _STATUS_IS.search(test)]
+    named = {int(number) for test in tests for number in _STATUS_IS.findall(test)}
+    for test in tests:
+        command = command.replace(test, "|| false")
+    is_named = bool(named) if status is None else status in named
+    return is_named or bool(_FORGIVES.search(_shell_words(command)))
 
 
 def has_pipe(command: str) -> bool:

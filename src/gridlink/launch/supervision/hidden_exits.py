@@ -22,7 +22,7 @@ def why_suspect(ending: Ending, command: str) -> str:
         return ""
     if ending.status is None and ending.word in (OPEN, UNWINDING):
         return "had been killed, or had left by _exit without an orderly close"
-    if ending.status and not forgives(command):
+    if ending.status and not forgives(command, ending.status):
         return f"had itself exited with {ending.status}"
     return ""
 

@@ -162,6 +162,8 @@ class ExitVerdict(Reply):
     """By component and rank, why it has not finished."""
     sure: bool = True
     """False if a later survey may show more."""
+    awaited: dict[str, list[int]] = {}
+    """The ranks that have work left and have not joined, but may while other tasks run."""
 
 
 class OfferSpare(Request):
