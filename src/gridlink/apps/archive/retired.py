@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from gridlink import RunHandle
-from gridlink.apps.archive.folders import has_written, known_folders
+from gridlink.apps.archive.folders import has_written, is_successor, known_folders, spare
 from gridlink.apps.archive.place import HIDDEN, PASSES
 from gridlink.apps.archive.ranks import POSITIONS, components_in
 from gridlink.apps.archive.series import Move, Series
@@ -33,6 +33,10 @@ from gridlink.util.fence import as_visitor
 log = logging.getLogger(__name__)
 _History = Callable[[], tuple[tuple[str, ...], tuple[int, ...]]]
 """As `RunHandle.history`."""
+_SPARED = (
+    "%s has %s from before a rewind. It is left as it is, since the run's folder was copied, moved "
+    "or restored after that was written, and another folder may still have that history."
+)
 _ENDS_AT_THE_CUT = (
     "%s: an earlier release wrote %s, and its lag is not on record. So what ends just at the cut "
     "moves to rewound/ too. If it was read with a --lag, that much is still valid."
@@ -83,28 +87,29 @@ def _visit(
             if not run or (goes_on and not has_takings):
                 continue
             runs, rewinds = first_heard()
-            signatures = Signatures(handle, folder.with_name(f"{name}-{content}"), is_own)
-            is_foreign = signatures.are_a_twins() if contents else signatures.may_be_anothers()
-            if run not in runs[0 if is_own else -1 :] or is_foreign:
+            if run not in runs[0 if is_own else -1 :]:
                 continue
-            if has_takings:
+            signatures = Signatures(handle, folder.with_name(f"{name}-{content}"), is_own)
+            succeeds = is_successor(handle, out, out / HIDDEN, run)
+            is_foreign = (
+                signatures.are_a_twins() if contents else signatures.may_be_anothers(succeeds)
+            )
+            if has_takings and not is_foreign:
                 as_visitor(out, PASSES, partial(_put_back, files, history))
-            if not goes_on and files(out).unheeded(rewinds):
-                if (is_open := files(out).writers.ends_are_open()) is None:
-                    is_open = were_open(handle, out, name, content, archivers)
-                if not (taken := files(out).count_abandoned(rewinds, bool(is_open))):
-                    continue
-                if contents or is_own or has_written(handle, out):
-                    if is_open is None and taken > files(out).count_abandoned(rewinds, True):
-                        log.warning(_ENDS_AT_THE_CUT, out, name)
-                    with exclusively(files(out).writers.lock, shared=True):
-                        as_visitor(out, PASSES, partial(_take_back, files, history, bool(is_open)))
-                else:
-                    log.warning(
-                        "%s has %s from before a rewind. It is left as it is, since the run's "
-                        "folder was copied or restored after that was written.",
-                        *(out, name),
-                    )
+            if goes_on or not files(out).unheeded(rewinds):
+                continue
+            if (is_open := files(out).writers.ends_are_open()) is None:
+                is_open = were_open(handle, out, name, content, archivers)
+            if not (taken := files(out).count_abandoned(rewinds, bool(is_open))):
+                continue
+            if is_foreign or not (contents or is_own or succeeds or has_written(handle, out)):
+                log.warning(_SPARED, out, name)
+                spare(handle, out)
+                continue
+            if is_open is None and taken > files(out).count_abandoned(rewinds, True):
+                log.warning(_ENDS_AT_THE_CUT, out, name)
+            with exclusively(files(out).writers.lock, shared=True):
+                as_visitor(out, PASSES, partial(_take_back, files, history, bool(is_open)))
 
 
 def _detached(handle: RunHandle) -> set[str]:
