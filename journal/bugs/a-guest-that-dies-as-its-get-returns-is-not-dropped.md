@@ -1,19 +1,20 @@
-# A guest that dies as its get returns is not dropped (open)
+# A guest that died as its get returned was not dropped
 
 `reads31/dead-guest`
 
 **Found by** `python -m tests.simulator --first 31200004 --seeds 1 --harsh --varied`. It has not been tried with real processes.
 
-**How it showed.** A guest with `max_behind = 1` and direct delivery is killed just as a get returns. Its producer's next put is held, and after `lost`
-raises `PeerLost`, which says that a healthy rank "cannot be reached through its brokers". The guest is not dropped, so the put fails again each time.
-A rank that the producer holds in turn gets no answer. The referee is right: this breaks promises 5 and 7, and needs no other fault.
+**How it showed.** A guest with `max_behind = 1` and direct delivery was killed just as a get returned. Its producer's next put was held, and after `lost`
+raised `PeerLost`, which said that a healthy rank "cannot be reached through its brokers". The guest was not dropped, so the put failed again each time.
 
-**Cause.** Credit and diagnosis disagree about the guest's last read. In the seed, flow control still has the guest holding the put at 7, while
-the guest's report says that it has read 6, and so holds nothing. `WaitForGraph._blockers` believes the report and discards the claim.
-The wait is then unexplained, so the brokers are blamed instead of the guest.
+**Cause.** Once all is reported, near stops looking at a rank's words, and relies on the rank to send `Noted`. The rank's death took that message
+with it. So flow control never heard of the last read, while the survey, which looks at the words, said that the rank held nobody.
+Any reader could meet this, and not only a guest.
 
-Why flow control never takes in that last read has not been traced. Look first at `CursorReporter.unread`, which leaves out a get that has yet to return.
+**Fix.** Near looks at the words again when a rank's connection ends (`ReadServer.left`).
 
-**Fix.** None has been tried.
+**Wrong guesses.** `CursorReporter.unread` and `WaitForGraph._blockers` were suspected, and both were right.
 
-**Test.** `tests/known_issues/test_guests_that_die_after_a_get.py`, expected to fail. It passes if the guest dies 0.5 s later.
+**Cost.** None.
+
+**Test.** `tests/simulator/test_guests_that_die_after_a_get.py`, seen to fail without the fix. The seed passes too.

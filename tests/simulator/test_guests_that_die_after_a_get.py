@@ -2,8 +2,6 @@
 
 import pytest
 
-from gridlink import PeerLost
-from tests.known_issues.verdict import open_bug, promised
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import component
 from tests.simulator.scripting import OCEAN, after, one_way
@@ -11,10 +9,9 @@ from tests.simulator.test_guests import GUEST
 from tests.simulator.world import World
 
 
-@pytest.mark.parametrize("later", [0.5, pytest.param(0, marks=open_bug("reads31/dead-guest"))])
+@pytest.mark.parametrize("later", [0.5, 0])
 def test_a_guest_that_dies_as_its_get_returns_is_dropped(later):
     def script(world):
-        world.foreseen = (PeerLost,)
         world.start()
         after(world, OCEAN, "put", 2)
         world.start_rank(GUEST)
@@ -32,4 +29,4 @@ def test_a_guest_that_dies_as_its_get_returns_is_dropped(later):
         timeouts=(None,),
     )
     record = World(scenario, 0).play(script).records("component/").components["guest"]
-    promised(record.detached, "40 s after its death, it still holds its producer")
+    assert record.detached, "40 s after its death, it still holds its producer"
