@@ -8,7 +8,8 @@ type Flaw: enum {
   far_unasked, poll_keeps_answer, wordless_unlogged, get_before_okay, get_unfenced, no_advance,
   trust_any_word, note_in_new_word, release_last_read, release_by_word,
   confirms_no_offer, returns_unnoted, withdraws_any_offer, join_forgets_offer,
-  confirms_no_cursor, join_lacks_kept, seal_drops_calls, attach_drops_calls, grant_outlives_life };
+  confirms_no_cursor, join_lacks_kept, seal_drops_calls, attach_drops_calls, grant_outlives_life,
+  passes_any_get };
 
 const FLAW: none; READS: 3; LIVES: 2; FAILOVERS: 1; RETRIES: 1;
   SYNCED: false;   -- every cursor goes by the log
@@ -285,6 +286,10 @@ ruleset start: enum {TRUSTS, KNOWS, REPEATS} do
         if watched.owner > 0 & FLAW != join_forgets_offer then offer(c, noted(), watched.owner); end;
         known := c; heed_word(known);
         assert known.offered >= got "a read is repeated without its mark";
+        if FLAW != passes_any_get & last > most(told, known.offered) then last := most(told, known.offered); end;
+        assert last >= stopped_at "a life that knows its next read is refused, as never offered";
+        assert last <= got | e.caller != 2 | watched.owner != 1 | failovers < FAILOVERS
+          "a first get may skip a read that the last life's word shows was not made";
         r.next := start = TRUSTS ? told : (start = KNOWS ? most(stopped_at, asked) : most(before(returned), asked));
         r.phase := ATTACHED; r.started := true; r.tells := told; started := e.caller;
       end;

@@ -1,18 +1,28 @@
-# A first get may skip the get that was under way (open)
+# A first get could skip the get that was under way
 
-`reads31/under-way`
+`reads31/under-way`. Still open where no broker saw how the get ended.
 
 **Found by** the developer (a model) of the fix of `K11`, by reading. It is shown in the simulator only.
 
-**How it showed.** A reader without checkpoints is killed while it waits for the read at 1, whose step is not yet put. Its next life's
-`next_time` is 1, but it may begin at 2 with no error, whether copies are synced or in memory. If it dies idle, that is refused.
-
-Promise 3 says that a restarted rank cannot skip a read. But `docs/python.md` allows "the last read that it asked for, or the next",
-so the two disagree. A reader that begins at `next_time` misses nothing.
+**How it showed.** A reader without checkpoints was killed while it waited for the read at 1, whose step was not yet put. Its next life's
+`next_time` was 1, but it could begin at 2 with no error, whether copies were synced or in memory. If it died idle, that was refused.
 
 **Cause.** `Cursor.ask` moves `reach` past a read as soon as it is asked for, though it may never be delivered.
 
-**Fix.** None has been tried. A get that may have returned has to stay passable, for a reader that goes on from its own record.
-This one cannot have returned.
+**Fix.** A life may begin past a read only if an earlier one may have got it, or a checkpoint shows it made. The holders knew that already
+(`Cursor.offered`, which marks repeats): near withdraws a read that the rank's closed word does not show. `protocol/get.m` was changed first.
+It finds the skip without the rule, and with it refuses no life that knows where it stopped.
 
-**Test.** `tests/known_issues/test_gets_under_way.py`, expected to fail.
+**What is open.** If the rank's machine is lost with it, or has no broker, nobody sees its word. Far then knows only that the get began.
+
+| Ways, not built | Why not |
+| --- | --- |
+| Refuse the next read in every doubt | A reader that did get the frame, and says so from its own record, would be refused after an ordinary crash |
+| Ask far again once the frame is there | A round trip in each late get, and a sync where gets are traced. The machine can still die between that answer and the return |
+| Ask the producers whether the step was put | They know only what is put now. It helps only if the step is still missing when the rank is back |
+
+The last message of a get always precedes its return, so some doubt must remain. Only a reader that itself asks to begin past `next_time` can meet it.
+
+**Cost.** None.
+
+**Test.** `tests/simulator/test_gets_under_way.py`, seen to fail without the fix. `tests/known_issues/test_gets_on_lost_machines.py` shows what is open.

@@ -73,6 +73,16 @@ class ReadCursor:
         if self._kept == self._unread < self._reach:  # The last life may have died in that get.
             self._taken_back = self._unread
             self._tell_taken_back(sure=self.offered <= self._unread)
+        if joined.offered.get(name, -1) >= self._unread:  # Older files have no offers.
+            self._reach = min(self._reach, self._first_never_got())
+
+    def _first_never_got(self) -> int:
+        """The holders' `reach` is past a read that was asked for, even if it never came."""
+        coupling = self.coupling
+        if coupling.input.read_every:  # `ModelCursor` says which of the model's gets may come.
+            return m.ANY
+        shown = coupling.unread_at(self._session.restart_time) if coupling.checkpoint_every else 0
+        return max(self.offered, shown)
 
     @property
     def made_before(self) -> int:

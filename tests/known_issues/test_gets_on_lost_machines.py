@@ -1,6 +1,4 @@
-"""A reader dies in a get whose step has not even been put, so that get cannot have returned."""
-
-import pytest
+"""A reader is lost with its machine, in a get whose step has not even been put."""
 
 from gridlink import UsageError
 from gridlink.config.spec import RunSpec
@@ -12,23 +10,24 @@ from tests.simulator.scripting import AIR, OCEAN
 from tests.simulator.world import World
 
 
-@pytest.mark.parametrize("durability", ["memory", "disk"])
-@pytest.mark.parametrize("waits", [False, pytest.param(True, marks=open_bug("reads31/under-way"))])
-def test_a_first_get_cannot_skip_the_read_that_the_last_life_died_waiting_for(durability, waits):
+@open_bug("reads31/under-way")
+def test_a_first_get_cannot_skip_the_read_that_a_lost_machine_waited_for():
     def script(world):
         ocean, air = joined(world, OCEAN), joined(world, AIR)
         result(ocean.put(0)), result(air.get(0))
-        waiting = waits and air.get(1)
+        waiting = air.get(1)
         sleep(2)
-        assert not (waiting and waiting.done())
-        air.kill()
+        assert not waiting.done()
+        world.brokers["b4"].kill(), air.kill()
+        sleep(5)
+        world.start_broker("b4")
         air = joined(world, AIR)
         result(ocean.put(1, 2))
         assert result(air.begin(lambda link: link.next_time("in"))) == 1
         got.append(outcome(result, air.get(2)))
 
     got, air = [], component(1, "ocean", produces=False, max_behind=4)
-    run = RunSpec(components={"ocean": component(1), "air": air}, durability=durability)
-    World(Scenario(run, {OCEAN: "b1", AIR: "b2"}, traces=True), 0, model=Puppet).play(script)
+    run = RunSpec(components={"ocean": component(1), "air": air})
+    World(Scenario(run, {OCEAN: "b3", AIR: "b4"}, 5), 0, model=Puppet).play(script)
     promised(got != [[2]], "the read at 2 was given, though that at 1 was never made")
     assert isinstance(got[0], UsageError) and "would skip the read" in str(got[0])
