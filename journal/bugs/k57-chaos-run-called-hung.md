@@ -15,4 +15,5 @@ silence.
 
 **Cost.** None.
 
-**Test.** The chaos runs themselves.
+**Test.** The chaos runs themselves. At 3fd3cbdb that command took 10.5 minutes on 32 cores, and every promise held in 599,040 puts and
+958,152 gets.

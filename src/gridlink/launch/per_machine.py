@@ -29,6 +29,7 @@ from gridlink.launch.local import START_TIMEOUT, STOP_TIMEOUT
 from gridlink.launch.stop_note import StopNote
 from gridlink.launch.supervision.asking import ask
 from gridlink.launch.supervision.end_watch import EndWatch
+from gridlink.launch.supervision.last_reads import LastReads
 from gridlink.launch.supervision.quorum_watch import QuorumWatch
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import BrokerInfo, RunFolder
@@ -140,6 +141,7 @@ class PerMachineLauncher(Launcher):
         self._heard_restarts: dict[str, int] = {}
         self._ended = threading.Event()
         self._began, self._next_look = time.monotonic(), 0.0
+        self._last_reads = LastReads(folder, run.lost)
         self._idle_since = inf
         """When this machine first saw that no rank runs."""
         self._told: tuple[int, dict[str, int]] | None = None
@@ -463,6 +465,8 @@ class PerMachineLauncher(Launcher):
             return
         self._idle_since = min(self._idle_since, now := time.monotonic())
         if (lost or "lost" in states) and now - self._idle_since <= self.run.lost:
+            return
+        if not lost and self._last_reads.are_due():
             return
         # A machine whose broker has left may still be there to report its ranks' exits.
         absent = admin.losses(self.folder, self.run.lost, self._card).absent if lost else []

@@ -174,10 +174,13 @@ class OwnRun:
     def _stop(self) -> None:
         """The models' work is done, so nothing that goes wrong here may fail the job."""
         from gridlink.client import admin
+        from gridlink.launch.supervision.last_reads import LastReads
 
         folder = RunFolder(self.folder)
         try:
-            _await_guests(folder)
+            last_reads = LastReads(folder, folder.manifest().run.lost)
+            while last_reads.are_due():
+                time.sleep(0.1)
             admin.stop(folder, finished=True)
             folder.stopped_file.touch(0o600)
         except (GridlinkError, OSError) as error:
@@ -226,19 +229,3 @@ def _environment() -> dict[str, str]:
     """The job's PYTHONPATH and PYTHONHOME may be meant for another Python than the library's."""
     kept = {name: value for name, value in os.environ.items() if not name.startswith("PYTHON")}
     return kept | ONE_THREAD | {"PYTHONPATH": os.pathsep.join(filter(None, sys.path))}
-
-
-def _await_guests(folder: RunFolder) -> None:
-    """Let an archiver make its last reads, for as long as it gets on with them."""
-    from gridlink.client import admin
-
-    patience, places, deadline = folder.manifest().run.lost, None, 0.0
-    while True:
-        status = admin.status(folder, patience)
-        guests = {each.name for each in status.components if each.guest and not each.detached}
-        reading = [r for r in status.ranks if r.state not in ("closed", "lost", "absent")]
-        if (now := [rank.inputs for rank in reading if rank.component in guests]) != places:
-            places, deadline = now, time.monotonic() + patience
-        if not places or time.monotonic() > deadline:
-            return
-        time.sleep(0.1)

@@ -1,0 +1,73 @@
+"""The saved steps that guests have yet to read when a job's work is done. A stop drops them."""
+
+import logging
+import time
+
+from gridlink.client import admin
+from gridlink.cluster.metadata import COMMON, ClusterMetadata
+from gridlink.errors import RunStopped, Timeout
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.status import Status
+
+log = logging.getLogger(__name__)
+
+_PATIENCE = 10.0
+
+
+class LastReads:
+    def __init__(self, folder: RunFolder, lost: float) -> None:
+        self._folder, self._lost = folder, lost
+        self._unsaved: dict[tuple[str, str], int] = {}
+        """By component and output, as at the first look. A producer by hand may put for ever."""
+        self._unread: set[tuple[str, int, int]] = set()
+        self._moved_at = self._next_look = 0.0
+
+    def are_due(self) -> bool:
+        """Until the guests have made them, or have made none for `timeouts.lost`."""
+        if (now := time.monotonic()) < self._next_look:
+            return True
+        try:
+            unread = self._look()
+        except RunStopped:
+            return False
+        except Timeout:
+            unread = self._unread
+        guests = ", ".join(sorted({name.partition(".")[0] for name, _, _ in unread}))
+        if unread != self._unread:
+            if not self._unread:
+                log.warning("Waiting for the last reads of %s.", guests)
+            self._unread, self._moved_at = unread, now
+        if not unread:
+            return False
+        if now > self._moved_at + self._lost:
+            log.warning(
+                "The last reads of %s are dropped: it made none for %g s.", guests, self._lost
+            )
+            return False
+        self._next_look = time.monotonic() + max(0.2, time.monotonic() - now)
+        return True
+
+    def _look(self) -> set[tuple[str, int, int]]:
+        view = admin.browse(self._folder, _PATIENCE, COMMON)
+        if not any(view.is_guest(each.consumer) for each in view.couplings.values()):
+            return set()
+        return self._first_unread(view, admin.status(self._folder, _PATIENCE))
+
+    def _first_unread(self, view: ClusterMetadata, status: Status) -> set[tuple[str, int, int]]:
+        """The input, rank and time of each live guest's next read, if its puts are saved."""
+        if not self._unsaved:
+            for rank in status.ranks:
+                for output, t in rank.outputs.items():
+                    key = rank.component, output
+                    self._unsaved[key] = min(t, self._unsaved.get(key, t))
+        live = [r for r in status.ranks if r.state in ("running", "waiting")]
+        return {
+            (f"{part.consumer}.{part.name}", rank.rank, t)
+            for coupling in view.couplings.values()
+            if view.is_guest(coupling.consumer)
+            for part in coupling.each_part()
+            for rank in live
+            if rank.component == part.consumer
+            if part.exists(t := max(rank.inputs.get(part.name, 0), part.first))
+            if part.window(t)[1] < self._unsaved.get((part.producer, part.input.output), 0)
+        }

@@ -1,0 +1,84 @@
+"""A stop drops the guests, so a job lets them read what its models have put."""
+
+import pytest
+
+import gridlink
+from tests.cluster.seeds import etcd_or_skip
+from tests.harness import wait_until
+from tests.launch.runs import free_seeds, start_machine
+from tests.launch.test_what_counts_as_finished import job, write
+from tests.runs.stories import model
+from tests.runs.test_recovering_together import TOGETHER
+
+OCEAN = """
+with join() as link:
+    once("joined"), until("attached")
+    for t in link.times(10):
+        link.put("out", t, {"x": [float(t)]})
+        link.checkpoint(t + 10)
+"""
+WAITING = "Waiting for the last reads of notebook"
+
+
+def lone_ocean(start_run, settings):
+    ocean = model("ocean", puts=True, command="python ocean.py", checkpoint_every=10)
+    run = start_run(f"{settings}\n{ocean}", up=False)
+    write(run, ocean=OCEAN)
+    return run
+
+
+def guest(run, folder, **read):
+    wait_until((run.path / "joined").exists)
+    inputs = {"sea": {"from": "ocean.out", "max_behind": 8, **read}}
+    grid = gridlink.Grid.rectilinear([0, 1], [0, 1])
+    link = gridlink.attach("notebook", inputs, grid=grid, run=folder)
+    (run.path / "attached").touch()
+    return link
+
+
+def with_guest(start_run, settings, *options, **read):
+    run = lone_ocean(start_run, settings)
+    return job(run, *options), guest(run, run.dir, **read)
+
+
+def read_late(link, commands):
+    wait_until(lambda: any(WAITING in each.output or not each.alive for each in commands))
+    times = range(link.next_time("sea"), 40, 10)
+    assert [link.get("sea", t)["x"].item() for t in times] == list(times) != []
+
+
+@pytest.mark.parametrize(
+    ("settings", "options", "status"),
+    [
+        ("run.end = 40", (), 0),
+        ("run.end = 80", ("--for", "40"), 75),
+        (f"run.end = 40\n{TOGETHER}", (), 0),
+    ],
+    ids=["end", "chain", "together"],
+)
+def test_a_guest_that_is_behind_gets_the_jobs_last_steps(start_run, settings, options, status):
+    command, link = with_guest(start_run, settings, *options)
+    read_late(link, [command])
+    assert command.wait() == status and "dropped" not in command.output
+    link.abort()
+
+
+def test_so_it_does_in_a_job_of_shares(start_run):
+    etcd_or_skip()
+    run, seeds = lone_ocean(start_run, "run.end = 40"), free_seeds()
+    machines = [start_machine(run, seeds, index, f"{index}/3") for index in range(3)]
+    read_late(link := guest(run, run.path / "disk0"), machines)
+    assert not any("dropped" in machine.result() for machine in machines)
+    link.abort()
+
+
+def test_an_idle_guest_is_named_and_dropped_after_lost(start_run):
+    command, link = with_guest(start_run, "run.end = 40\ntimeouts.lost = 8")
+    assert "The last reads of notebook are dropped" in command.result()
+    link.abort()
+
+
+def test_no_job_waits_for_a_mean_that_it_has_not_completed(start_run):
+    command, link = with_guest(start_run, "run.end = 40", every=100, reduce="mean", lag=10)
+    assert WAITING not in command.result()
+    link.abort()
