@@ -4,7 +4,10 @@ from itertools import count
 
 import pytest
 
-from gridlink import Grid, RunStopped
+from gridlink import Grid, RunStopped, Timeout
+from gridlink.client import admin
+from gridlink.launch.supervision.unlaunched import Unlaunched
+from gridlink.wire.folder import RunFolder
 from tests.harness import wait_until
 from tests.launch.test_what_counts_as_finished import job, write
 from tests.runs.stories import model, pair
@@ -76,3 +79,37 @@ def test_a_job_waits_for_the_reader_of_a_closed_producer_that_it_did_not_start(s
         (run.path / "joined").touch()
         assert "air has stalled" in command.result()
         air.abort()
+
+
+@pytest.mark.parametrize("state", ["absent", "lost", None], ids=["unheard", "moved", "timeout"])
+def test_a_status_from_amid_a_failover_ends_no_wait(start_run, monkeypatch, state):
+    run = start_run(pair({"command": "python ocean.py"}))
+    status = admin.status
+
+    def amid_a_failover(*arguments):
+        if not state:
+            raise Timeout("No coordinator answered.")
+        found = status(*arguments)
+        (air,) = (rank for rank in found.ranks if rank.component == "air")
+        air.state, air.pid = state, 0
+        return found
+
+    with run.join("air", grid=Grid.rectilinear([0, 1], [0, 1])):
+        monkeypatch.setattr(admin, "status", amid_a_failover)
+        assert Unlaunched(run.spec, RunFolder(run.dir)).are_at_work()
+        monkeypatch.undo()
+
+
+@pytest.mark.parametrize("end", ["close", "abort"])
+def test_a_reader_of_an_earlier_job_is_not_awaited(start_run, end):
+    """`lost` is longer than the test may take."""
+    settings = 'timeouts = { lost = "1h", stalled = "2h" }\n'
+    run = start_run(settings + pair({"command": "python ocean.py"}, max_behind=8), up=False)
+    write(run, ocean=OCEAN)
+    command = job(run)
+    wait_until((run.path / "up").exists)
+    air = run.join("air", grid=Grid.rectilinear([0, 1], [0, 1]))
+    (run.path / "joined").touch()
+    air.get("ocean", 0), getattr(air, end)()
+    command.result()
+    assert "air has unread steps" in job(run).result()

@@ -6,17 +6,19 @@ import time
 from gridlink.client import admin
 from gridlink.cluster.metadata import COMMON, ClusterMetadata
 from gridlink.errors import RunStopped, Timeout
+from gridlink.launch.supervision.survey import PATIENCE, Survey
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import Status
 
 log = logging.getLogger(__name__)
 
-_PATIENCE = 10.0
+_REST = 0.2
 
 
 class LastReads:
     def __init__(self, folder: RunFolder, lost: float) -> None:
         self._folder, self._lost = folder, lost
+        self._survey = Survey(folder, lost)
         self._unsaved: dict[tuple[str, str], int] = {}
         """By component and output, as at the first look. A producer by hand may put for ever."""
         self._unread: set[tuple[str, int, int]] = set()
@@ -28,10 +30,11 @@ class LastReads:
             return True
         try:
             unread = self._look()
-        except RunStopped:
+        except (RunStopped, Timeout):
             return False
-        except Timeout:
-            unread = self._unread
+        if unread is None:
+            self._moved_at, self._next_look = now, now + _REST
+            return True
         guests = ", ".join(sorted({name.partition(".")[0] for name, _, _ in unread}))
         if unread != self._unread:
             if not self._unread:
@@ -44,14 +47,16 @@ class LastReads:
                 "The last reads of %s are dropped: it made none for %g s.", guests, self._lost
             )
             return False
-        self._next_look = time.monotonic() + max(0.2, time.monotonic() - now)
+        self._next_look = time.monotonic() + max(_REST, time.monotonic() - now)
         return True
 
-    def _look(self) -> set[tuple[str, int, int]]:
-        view = admin.browse(self._folder, _PATIENCE, COMMON)
-        if not any(view.is_guest(each.consumer) for each in view.couplings.values()):
+    def _look(self) -> set[tuple[str, int, int]] | None:
+        view = admin.browse(self._folder, max(self._lost, PATIENCE), COMMON)
+        consumers = {coupling.consumer for coupling in view.couplings.values()}
+        if not (guests := set(filter(view.is_guest, consumers))):
             return set()
-        return self._first_unread(view, admin.status(self._folder, _PATIENCE))
+        status = self._survey.take(guests)
+        return None if status is None else self._first_unread(view, status)
 
     def _first_unread(self, view: ClusterMetadata, status: Status) -> set[tuple[str, int, int]]:
         """The input, rank and time of each live guest's next read, if its puts are saved."""

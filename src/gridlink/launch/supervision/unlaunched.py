@@ -3,10 +3,10 @@
 import logging
 import time
 
-from gridlink.client import admin
 from gridlink.config.spec import RunSpec
 from gridlink.errors import RunStopped, Timeout
 from gridlink.launch.supervision import staying
+from gridlink.launch.supervision.survey import Survey
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import RankStatus, Status
 
@@ -21,6 +21,7 @@ class Unlaunched:
     def __init__(self, run: RunSpec, folder: RunFolder) -> None:
         self._run, self._folder = run, folder
         self._names = {name for name, spec in run.components.items() if not spec.command}
+        self._survey = Survey(folder, run.lost)
         self._positions: object = None
         self._moved_at = self._next_look = 0.0
 
@@ -32,11 +33,11 @@ class Unlaunched:
             return True
         self._next_look, self._moved_at = now + _LOOK, self._moved_at or now
         try:
-            status = admin.status(self._folder, _TO_CLOSE)
-        except RunStopped:
+            status = self._survey.take(self._names)
+        except (RunStopped, Timeout):
             return False
-        except Timeout:
-            return now < self._moved_at + self._run.lost
+        if status is None:
+            return True
         if not (live := self._live(status)):
             if unread := self._names & {each.consumer for each in status.inputs if each.behind}:
                 log.warning("%s has unread steps, which are kept for the next job.", min(unread))

@@ -1,0 +1,41 @@
+"""A status that can be trusted to show who is still at work. One taken amid a failover cannot."""
+
+import time
+from collections.abc import Collection
+from math import inf
+
+from gridlink.client import admin
+from gridlink.errors import Timeout
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.status import RankStatus, Status
+
+PATIENCE = 10.0
+"""For an answer, and for a rank whose line to its broker has broken to dial again."""
+
+
+class Survey:
+    def __init__(self, folder: RunFolder, lost: float) -> None:
+        self._folder, self._lost, self._doubted_at = folder, lost, inf
+
+    def take(self, components: Collection[str]) -> Status | None:
+        """None while it is in doubt whether their ranks run, for up to `timeouts.lost`."""
+        self._doubted_at = min(self._doubted_at, now := time.monotonic())
+        is_patient = now < self._doubted_at + self._lost
+        try:
+            status = admin.status(self._folder, PATIENCE)
+        except Timeout:
+            if is_patient:
+                return None
+            raise
+        if any(_is_in_doubt(rank, components) for rank in status.ranks):
+            return None if is_patient else status
+        self._doubted_at = inf
+        return status
+
+
+def _is_in_doubt(rank: RankStatus, components: Collection[str]) -> bool:
+    """A producer's silent brokers also hide the steps that are left to read."""
+    if rank.state == "absent":
+        return bool(rank.life and not rank.pid)
+    may_return = not (rank.is_old or rank.parting) and rank.away < PATIENCE
+    return rank.state == "lost" and may_return and rank.component in components
