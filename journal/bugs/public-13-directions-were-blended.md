@@ -1,6 +1,6 @@
-# Maps and means blend directions
+# Maps and means blended directions
 
-`public/13`, open.
+`public/13`, with `values31/02` and `values31/13`.
 
 **Found by** an independent tester (a model) of inputs made from public bug reports.
 
@@ -8,14 +8,16 @@
 
 **Cause.** Only `between` knew a direction by its standard name.
 
-**Fixed in the archiver.** By default a guest reads directions in an input of their own, as snapshots and by `nearest`.
-A monthly mean is that of unit vectors (`values31/02`). Test: tests/apps/test_archive_directions.py.
+**Fix.** A direction travels with its cosine and sine, and the consumer takes their angle: in maps, time means, expressions
+and merges. [The design](../directions.md) has the options. The archiver's monthly mean is that of unit vectors too.
 
-**Cost.** A guest's directions are in other files than before, and with `--monthly` in one for each put. Their totals
-take 40 bytes a value, not 24. A series cannot change its fields, so one that 0.6.0 began goes on blending, with a warning.
+**Cost.** A direction takes three more float64 planes on the wire and in totals. Its input no longer builds frames in
+place, or has its rows made by the producer's ranks. Inputs with no direction are untouched. A mean that crossed no end of the
+range changes too, since it is now that of unit vectors: 10, 20 and 90 give 38.7, not 40.
 
-**Open** for the inputs of a run file, with expected failures in tests/known_issues/test_blends_and_shares.py. The whole
-fix is to carry a direction as two components through the brokers, which has not been built.
+**Tests.** tests/plan/test_bearings.py, tests/runs/test_directions.py, and with a folder that 0.6.0 wrote,
+tests/runs/test_directions_across_the_upgrade.py. All were seen to fail with `bearings` giving none. The last also fails
+with no changeover, by a `ReplayMismatch`.
 
 **What failed.**
 
@@ -24,4 +26,4 @@ fix is to carry a direction as two components through the brokers, which has not
 2. `nearest` became the default, and the run file's means and maps were refused (paths/directions-by-nearest.patch). We
    guessed that a stored run would take that as a harmless edit. An independent tester (a model) of the change found that
    a run with no shared folder could not resume (`values31/09`), nor a recorded budget (`values31/11`). Merges and the
-   archiver's defaults were refused, and an `expr` was still blended (`values31/13`). It was undone. Test: tests/runs/test_directions.py.
+   archiver's defaults were refused, and an `expr` was still blended (`values31/13`). It was undone.

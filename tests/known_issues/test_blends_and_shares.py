@@ -1,8 +1,5 @@
 """Open bugs of values that are averaged as what they are not."""
 
-import numpy as np
-import pytest
-
 from gridlink import ConfigError
 from gridlink.config.coupling import gets_of
 from gridlink.config.runfile import parse
@@ -12,26 +9,7 @@ from tests.bindings.test_totals_and_means import monthly, rain
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.plan.exchange import Exchange
 from tests.plan.test_merges_through_maps import RUN
-from tests.runs.meanings import band, first_frames, reduced, row
-
-WIND = 'fields.x = { units = "degree", standard_name = "wind_from_direction" }'
-
-
-@pytest.mark.parametrize(
-    ("edges", "keys", "right"),
-    [
-        ((0, 2), "", 0),
-        ((0, 1), reduced("mean", 2), 0),
-        ((0, 2), 'fields.e = { expr = "x + 180", units = "degree" }', 180),
-    ],
-    ids=["in space", "in time", "computed"],
-)
-@open_bug("public/13")
-def test_an_input_blends_directions_the_short_way(story, edges, keys, right):
-    puts = [{"x": row(350, 10)}, {"x": row(10, 350)}]
-    frame = first_frames(story, WIND, band(0, 1, 2), puts, one=(band(*edges), keys))["one"]
-    (got,) = frame.values()
-    promised(np.cos(np.radians(got.item() - right)) > 0.9, got)
+from tests.runs.meanings import band
 
 
 @open_bug("values31/08")

@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 
 def is_agreed(record: ComponentRecord, coupling: Coupling) -> bool:
     """A gained `vectors` or `extensive` makes another plan, which may need other cells."""
-    if record.revision == todays_revision():
+    if record.revision >= todays_revision(coupling):
         return True
     return record.weights_of(coupling.name).plan == plan_name(coupling)
 
@@ -47,7 +47,7 @@ def reads_by_revision(
     record: ComponentRecord, coupling: Coupling, rewinds: Sequence[int], stored: Container[int]
 ) -> dict[int, range]:
     """In order, for a shard with plans of the `stored` revisions. Some may serve no read."""
-    starts = {first_revision(record, coupling.name, stored): 0}
+    starts = {min(first_revision(record, coupling.name, stored), todays_revision(coupling)): 0}
     starts |= _starts(record.weights_of(coupling.name), coupling, rewinds)
     ends = [*starts.values(), m.ANY][1:]
     return {each: range(starts[each], end) for each, end in zip(starts, ends, strict=True)}
@@ -96,10 +96,11 @@ class Changeovers:
     def _decide(
         self, record: ComponentRecord, parts: list[Coupling], said: list[m.ReportWeights]
     ) -> dict[str, Changeover]:
-        run, today, found = self._view.run, todays_revision(), {}
+        run, found = self._view.run, {}
+        today = {part.name: todays_revision(part) for part in parts}
         lasts = {part.name: record.weights_of(part.name) for part in parts}
         starts = {part.name: _starts(lasts[part.name], part, run.rewinds) for part in parts}
-        agreed_before = min([each.pop(today, m.ANY) for each in starts.values()])
+        agreed_before = min([each.pop(today[name], m.ANY) for name, each in starts.items()])
         earlier = (start for each in starts.values() for start in each.values())
         start = min(agreed_before, max([_first_new_read(parts[0], said), *earlier]))
         refusal = max(each.refusal for each in said)
@@ -117,7 +118,7 @@ class Changeovers:
                 )
             found[part.name] = Changeover(
                 plan=plan_name(part),
-                starts=starts[part.name] | {today: start},
+                starts=starts[part.name] | {today[part.name]: start},
                 history=run.history,
                 refusal=max(each.refusal for each in own),
                 whole_from=max(last.whole_from, *(each.whole_from for each in own)),

@@ -56,9 +56,9 @@ class RoomCheck:
             self._note_room(component)
         self._brokers.changed = True
         registration = "open" if shortage else "sealed"
-        self._change(
-            component, registration=registration, fault=shortage, revision=todays_revision()
-        )
+        inputs = (each for each in self._view.couplings.values() if each.consumer == component)
+        revision = todays_revision(*inputs)
+        self._change(component, registration=registration, fault=shortage, revision=revision)
 
     def guest_shortage(self, name: str, spec: ComponentSpec) -> str:
         """Where the run itself may outgrow a disk, the guest answers only for its own reads."""

@@ -1,5 +1,6 @@
 """Whether data is what the run file says it is, by its units and its CF standard name."""
 
+import math
 import re
 from collections import Counter
 from collections.abc import Callable
@@ -39,11 +40,19 @@ def disagreement(spec: FieldSpec, units: str, standard_name: str) -> str:
     return ""
 
 
+def full_turn(standard_name: str, units: str) -> float:
+    """In its units, if it is an angle round the compass; else 0. Its spread or error is none."""
+    words, units = set(re.split("[_ ]", standard_name.lower())), units.strip().lower()
+    if not words & _BEARINGS or words & {"spread", "error", "tendency", "rate"}:
+        return 0
+    if re.match(r"(arc_?|angular_)?deg|°", units):
+        return 360
+    return math.tau if units in ("rad", "radian", "radians") else 0
+
+
 def is_bearing(standard_name: str, units: str) -> bool:
-    """Whether it is an angle round the compass. Its spread or its error is none."""
-    words = set(re.split("[_ ]", standard_name.lower()))
-    is_direction = bool(words & _BEARINGS) and not words & {"spread", "error", "tendency"}
-    return is_direction and bool(re.match(r"(arc_?|angular_)?deg|°", units.strip().lower()))
+    """Whether it is such an angle in degrees."""
+    return full_turn(standard_name, units) == 360
 
 
 def are_opposite(one: str, other: str) -> bool:

@@ -133,7 +133,7 @@ class Series:
     ) -> None:
         field, is_constant = records[0].field, not records[0].calendar
         self._origin, self._holds = origin, is_held(records, between)
-        self._is_bearing = field.is_bearing
+        self._turn = field.turn
         marks = [r.begin if self._holds and r.fills_its_bounds else r.time for r in records]
         self._marks: Marks = marks, range(len(marks))
         self.records, self.cells = records, cells
@@ -174,7 +174,7 @@ class Series:
         numbers, share = self._around(t)
         values = self.read(numbers[0])
         if share:
-            values = Line(values, self.read(numbers[1]), self._is_bearing).at(share)
+            values = Line(values, self.read(numbers[1]), self._turn).at(share)
         return np.ma.MaskedArray(values, np.isnan(values))
 
     def used_at(self, t: int) -> list[int]:

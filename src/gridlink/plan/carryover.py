@@ -15,6 +15,7 @@ from gridlink.config.spec import OutputSpec
 from gridlink.grids.arrays import Ints
 from gridlink.plan.field_groups import Totals, piece_order, planes_of, totals
 from gridlink.plan.pieces import fold, plane_widths
+from gridlink.regrid import compass
 from gridlink.regrid.blocks import Buffer, Column, assemble, columns, masks_of, rows_of, steps_of
 from gridlink.regrid.preparation import rescaled
 
@@ -47,6 +48,7 @@ def cut_total(
 ) -> Buffer:
     """The total of a window as far as the put at `through`. The parts are totals of `old`."""
     was, now = totals(old), totals(coupling)
+    parts = [(was.components.added_to(total), cut) for total, cut in parts]
     alike = _places(_with_partners(now), _with_partners(was))
     either = zip(alike, _places(now.names, was.names), strict=True)
     places = [named if same is None else same for same, named in either] + [len(was.names)] * graft
@@ -54,6 +56,9 @@ def cut_total(
     masks = [masks_of(total) for total, _ in parts]
     kinds = [None if place is None else tuple(each[place] for each in masks) for place in places]
     planes = _gather([8] * len(places), places, rows, steps, parts)
+    for k, bearing in enumerate(now.components.bearings, now.components.first):
+        if places[k] is None:
+            planes[k], kinds[k] = compass.unknown(planes[bearing]), kinds[bearing]
     return assemble(planes, steps, mask_width=8, kinds=kinds)
 
 

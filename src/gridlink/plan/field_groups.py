@@ -8,12 +8,14 @@ packet.
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
+from gridlink.config.bearings import bearings
 from gridlink.config.coupling import Coupling
 from gridlink.config.expressions import operands, parse
 from gridlink.config.measures import whole_in
 from gridlink.config.spec import FieldSpec, Method, OutputSpec, Vectors
-from gridlink.regrid.derivation import Derivation, Formula
-from gridlink.regrid.preparation import Preparation, Source
+from gridlink.regrid.compass import COMPONENTS
+from gridlink.regrid.derivation import Component, Derivation, Formula
+from gridlink.regrid.preparation import ComponentPlanes, Preparation, Source
 from gridlink.regrid.sparse_operator import Arithmetic, Pick
 
 CONSERVING = ("conservative", "conservative2")
@@ -51,6 +53,8 @@ class FieldGroup:
     packing: list[Pick]
     """From what the producer's side holds (a piece or a fold total) to the wire."""
     arithmetic: Arithmetic
+    bearings: dict[str, float]
+    """With a full turn of each. On the wire, their components follow the planes of the `fields`."""
     budget: bool = False
     """This field group carries not cells but the producer's integrals of its fields."""
     budgeted_extreme: bool = False
@@ -90,6 +94,7 @@ class Totals(NamedTuple):
     """If there is one, `sources` are planes of what it makes of each piece."""
     names: tuple[tuple[str, str, int], ...]
     """What each plane is a total of: a field or expression, any field that weights it, a level."""
+    components: ComponentPlanes
 
     def pair(self, x: int, y: int) -> str:
         """The name of a vector, which no edit changes."""
@@ -142,8 +147,8 @@ class _Sorter:
         for name in piece_order(self._output):
             self._first_plane[name] = count
             count += planes_of(self._output.fields[name])
-        self._formulas: dict[int, Formula] = {}
-        """The planes of expressions, numbered on from those of a piece."""
+        self._formulas: dict[int, Formula | Component] = {}
+        """The planes of expressions and components, numbered on from those of a piece."""
         for source, spec in sorted(
             {f.source: f.derived for f in self._read.fields.values() if f.derived}.items()
         ):
@@ -152,6 +157,9 @@ class _Sorter:
                 planes = {name: self._plane(name, level) for name in operands(term)}
                 self._formulas[count + level] = Formula(term, tuple(planes.items()))
             count += planes_of(spec)
+        self._bearings, self._first_made = bearings(coupling), count
+        self._components: dict[str, range] = {}
+        """In a total, by bearing."""
         self._folded: list[Source] = []
         self._places: dict[tuple[str, str], range] = {}
         """In a total: of a field, weighted by a field or by none."""
@@ -161,11 +169,16 @@ class _Sorter:
 
     def field_groups(self) -> list[FieldGroup]:
         groups = self._groups(self._coupling.vectors, finely=True)
-        found = [self._field_group(kind, names) for kind, names in groups.items()]
-        for kind, names in groups.items() if self._read.budget else ():
-            if kind.method in CONSERVING and not kind.vector:
-                found.append(self._budget(kind, names))
-        return found
+        budgets = [
+            self._budget(kind, names)
+            for kind, names in groups.items()
+            if self._read.budget and kind.method in CONSERVING and not kind.vector
+        ]
+        for name in sorted(self._bearings):
+            begin = len(self._folded)
+            self._folded += self._component_sources(name)
+            self._components[name] = range(begin, len(self._folded))
+        return [self._field_group(kind, names) for kind, names in groups.items()] + budgets
 
     def totals(self) -> Totals:
         """After `field_groups`, whose budgets may add planes."""
@@ -179,7 +192,30 @@ class _Sorter:
             for (name, by), places in self._places.items()
             for level in range(len(places))
         )
-        return Totals(tuple(sources), tuple(pairs), derivation, names)
+        components = self._component_planes()
+        names += tuple(
+            (f"{names[place][0]}: component {k}", *names[place][1:])
+            for name in self._components
+            for k in range(COMPONENTS)
+            for place in self._place(name, self._read.fields[name].weight_by)
+        )
+        return Totals(tuple(sources), tuple(pairs), derivation, names, components)
+
+    def _component_planes(self) -> ComponentPlanes:
+        own = (self._place(name, self._read.fields[name].weight_by) for name in self._components)
+        places = tuple(place for each in own for place in [*each] * COMPONENTS)
+        return ComponentPlanes(len(self._folded) - len(places), places)
+
+    def _component_sources(self, name: str) -> list[Source]:
+        found = []
+        for k in range(COMPONENTS):
+            for plane, by in self._sources(name, self._read.fields[name].weight_by):
+                bearing, made = self._formulas.get(plane, plane), self._first_made
+                assert not isinstance(bearing, Component)
+                self._formulas[made] = Component(bearing, self._bearings[name], k)
+                self._first_made += 1
+                found.append((made, by))
+        return found
 
     def _derived(self, sources: list[Source]) -> tuple[Derivation, list[Source]]:
         """If any is an expression's: how to make a piece of just these, and their places in it."""
@@ -227,17 +263,24 @@ class _Sorter:
             self._places[name, by] = range(begin, len(self._folded))
         return self._places[name, by]
 
-    def _field_group(self, kind: _Kind, names: list[str], weight_by: str = "") -> FieldGroup:
+    def _field_group(
+        self, kind: _Kind, names: list[str], weight_by: str = "", budget: bool = False
+    ) -> FieldGroup:
         """`weight_by` is for the fields that have none of their own."""
         read, reduced = self._read, self._coupling.reduced
         sources: list[Source] = []
         packing: list[Pick] = []
         wholes: list[float] = []
-        for name in names:
+        turns = {n: self._bearings[n] for n in names if n in self._bearings and not budget}
+        for k, name in enumerate([*names, *turns]):
             by, width = read.fields[name].weight_by or weight_by, width_of(self._spec(name))
-            own = self._sources(name, by)
+            if k < len(names):
+                own, places = self._sources(name, by), self._place(name, by) if reduced else ()
+            else:
+                places, width = self._components[name], 8
+                own = [self._folded[place] for place in places]
             if reduced:
-                packing += [Pick(plane, 8, 8) for plane in self._place(name, by)]
+                packing += [Pick(plane, 8, 8) for plane in places]
             elif by:
                 packing += [Pick(len(sources) + k, 8, 8) for k in range(len(own))]
             else:
@@ -260,22 +303,23 @@ class _Sorter:
             wholes=tuple((pick.source, whole) for pick, whole in zip(packing, wholes, strict=True)),
             any_put=arithmetic.total and not kind.weighted,
             own_mean=kind.extensive and averaged and read.normalize == "covered",
+            components=self._component_planes() if turns and reduced else None,
         )
-        needed = derivation or preparation.weighing or preparation.recounts or preparation.rescales
+        needed = turns or derivation or preparation.weighing
+        is_needed = needed or preparation.recounts or preparation.rescales
         fields = {name: self._spec(name) for name in names}
         extreme = bool(read.budget) and arithmetic.extreme and not arithmetic.by_cell
-        prepared = preparation if needed else None
-        return FieldGroup(*kind, fields, prepared, packing, arithmetic, budgeted_extreme=extreme)
+        prepared = preparation if is_needed else None
+        return FieldGroup(*kind, fields, prepared, packing, arithmetic, turns, budget, extreme)
 
     def _budget(self, kind: _Kind, names: list[str]) -> FieldGroup:
         over = self._read.budget
         over = over if isinstance(over, str) and not kind.extensive else ""
         field_group = self._field_group(
-            kind._replace(weighted=kind.weighted or bool(over)), names, over
+            kind._replace(weighted=kind.weighted or bool(over)), names, over, budget=True
         )
         return replace(
             field_group,
-            budget=True,
             conserved=False,
             packing=[pick._replace(width_out=8) for pick in field_group.packing],
             arithmetic=field_group.arithmetic._replace(by_cell=True),

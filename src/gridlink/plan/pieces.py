@@ -139,6 +139,7 @@ def fold(
     if not pieces and total is not None:
         return total.copy()
     planes = totals(coupling)
+    total = total if total is None else planes.components.added_to(total)
     if planes.derivation:
         pieces = [derive(planes.derivation, piece) for piece in pieces]
     vectors = [each for each in planes.vectors if not apart or planes.pair(*each) not in apart]

@@ -89,6 +89,8 @@ class Part(Struct, frozen=True, eq=False, omit_defaults=True):
     """For a budget: each position's area, or 0 if this rank does not own it."""
     fault: str = ""
     """What is wrong with the weights of an input that an earlier release began."""
+    plain_bearings: bool = False
+    """Its reads are those of a release that blended directions as numbers. Loading sets it."""
 
 
 class Gathering(Struct, frozen=True, eq=False):
@@ -197,6 +199,10 @@ class ShardSchedule(Struct, frozen=True, eq=False, dict=True, omit_defaults=True
 
     def with_fault(self, fault: str) -> "ShardSchedule":
         return replace(self, parts={r: replace(p, fault=fault) for r, p in self.parts.items()})
+
+    def with_plain_bearings(self) -> "ShardSchedule":
+        parts = {rank: replace(part, plain_bearings=True) for rank, part in self.parts.items()}
+        return replace(self, parts=parts)
 
     @cached_property
     def senders(self) -> dict[int, tuple[str, ...]]:

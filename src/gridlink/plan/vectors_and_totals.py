@@ -7,6 +7,7 @@ import numpy as np
 import xxhash
 from msgspec import UNSET
 
+from gridlink.config.bearings import bearings
 from gridlink.config.coupling import Coupling
 from gridlink.config.expressions import Term, operands, parse
 from gridlink.config.measures import is_amount
@@ -20,7 +21,9 @@ from gridlink.regrid.rows import Rows
 _ALIKE = 1e-6
 """How far copies of one cell may differ: in relative area, and in radians."""
 _REVISION = 3
-"""Raise it when a release gives any input other weights."""
+"""Raise it past `_OF_BEARINGS` when a release gives any input other weights."""
+_OF_BEARINGS = 4
+"""The first to blend directions as such. Inputs that have none keep their plans."""
 
 T = TypeVar("T")
 
@@ -83,9 +86,14 @@ def _turns_with_axes(term: Term, vectors: Vectors) -> bool:
     return not np.allclose(evaluate(term, turned), evaluate(term, fields), _ALIKE, 0, True)
 
 
-def todays_revision() -> int:
-    """Of the weights."""
-    return _REVISION
+def todays_revision(*couplings: Coupling) -> int:
+    """Of the weights: the latest that any of these inputs has."""
+    return max(_REVISION, _OF_BEARINGS) if any(map(bearings, couplings)) else _REVISION
+
+
+def has_plain_bearings(coupling: Coupling, revision: int) -> bool:
+    """Whether that revision blended the input's directions as numbers. Today's is 0."""
+    return 0 < revision < _OF_BEARINGS and bool(bearings(coupling))
 
 
 def plan_name(coupling: Coupling, revision: int = 0) -> str:
@@ -93,7 +101,7 @@ def plan_name(coupling: Coupling, revision: int = 0) -> str:
 
     An earlier release may have to finish a read, and looks for its own revision in the name.
     """
-    revision, name = revision or _REVISION, _with_meanings(coupling)
+    revision, name = revision or todays_revision(coupling), _with_meanings(coupling)
     return name + "".join(f"/w{each}" for each in range(revision, 1, -1))
 
 
@@ -111,7 +119,7 @@ def stored_revisions(plans: Iterable[str]) -> dict[str, dict[int, str]]:
 
 def last_plan(plans: Mapping[str, T], coupling: Coupling) -> T | None:
     """Of a stopped shard's plans, the newest for this input."""
-    names = (plan_name(coupling, revision) for revision in range(_REVISION, 0, -1))
+    names = (plan_name(coupling, revision) for revision in range(todays_revision(coupling), 0, -1))
     return next((plans[name] for name in names if name in plans), None)
 
 

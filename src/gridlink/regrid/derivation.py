@@ -11,7 +11,7 @@ import numpy as np
 
 from gridlink.config.expressions import Operation, Term
 from gridlink.grids.arrays import Floats
-from gridlink.regrid import blocks
+from gridlink.regrid import blocks, compass
 from gridlink.regrid.blocks import Buffer, Column
 
 
@@ -68,11 +68,27 @@ class Formula(NamedTuple):
         return Column(values, valid)
 
 
-Derivation = tuple[int | Formula, ...]
+class Component(NamedTuple):
+    """One of a bearing's, as `compass` has them."""
+
+    bearing: int | Formula
+    turn: float
+    number: int
+
+    def apply(self, piece: list[Column]) -> Column:
+        values, counts = _made(self.bearing, piece)
+        own = compass.components(values, self.turn)[self.number]
+        return Column(own if counts is None else np.where(counts, own, 0), counts)
+
+
+Derivation = tuple[int | Formula | Component, ...]
 """The planes of a new piece: each is one of the old piece's, or is worked out from those."""
 
 
 def derive(derivation: Derivation, piece: Buffer) -> Buffer:
     old = blocks.columns(piece)
-    new = [each.apply(old) if isinstance(each, Formula) else old[each] for each in derivation]
-    return blocks.assemble(new, steps=1, mask_width=1)
+    return blocks.assemble([_made(each, old) for each in derivation], steps=1, mask_width=1)
+
+
+def _made(plane: int | Formula | Component, piece: list[Column]) -> Column:
+    return piece[plane] if isinstance(plane, int) else plane.apply(piece)

@@ -4,10 +4,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 
-from gridlink.regrid import _fold, blocks
+from gridlink.regrid import _fold, blocks, compass
 from gridlink.regrid.blocks import Buffer, Column
 from gridlink.regrid.derivation import Derivation, derive
 from gridlink.regrid.float_mode import in_standard_mode
@@ -63,6 +64,24 @@ def valid_together(
     return moved, joined
 
 
+class ComponentPlanes(NamedTuple):
+    """The last planes of a total: the components of its bearings."""
+
+    first: int
+    bearings: tuple[int, ...]
+    """For each, its bearing's plane."""
+
+    def added_to(self, total: Buffer) -> Buffer:
+        """Up to 0.6.0, totals had none. A graft's flags stay last."""
+        masks = [*blocks.masks_of(total)]
+        if len(masks) >= self.first + len(self.bearings):
+            return total
+        planes, at = blocks.columns(total), slice(self.first, self.first)
+        planes[at] = [compass.unknown(planes[k]) for k in self.bearings]
+        masks[at] = [masks[k] for k in self.bearings]
+        return blocks.assemble(planes, blocks.steps_of(total), mask_width=8, kinds=masks)
+
+
 @dataclass(frozen=True)
 class Preparation:
     """From a piece or a finished total to the block that is regridded."""
@@ -77,6 +96,8 @@ class Preparation:
     """A cell that was valid at any put counts as valid at all of them."""
     own_mean: bool
     """A value becomes the cell's mean over its valid puts, times all the puts."""
+    components: ComponentPlanes | None = None
+    """For a total, if any of those is used."""
 
     @property
     def recounts(self) -> bool:
@@ -89,6 +110,8 @@ class Preparation:
     @in_standard_mode
     @np.errstate(all="ignore")
     def apply(self, block: Buffer) -> Buffer:
+        if self.components:
+            block = self.components.added_to(block)
         if self.derivation:
             block = derive(self.derivation, block)
         if self.weighing:

@@ -265,7 +265,9 @@ class PlanJob:
 def outgoing_plan(epoch: ShardEpoch, registry: Registry, request: PlanRequest) -> str:
     """The name of any stored plan that today's takes over from, whatever its fields meant."""
     stored = registry.stored_plans.get(request.coupling.key, {})
-    earlier = registry.reads_by_revision(request.coupling).keys() - {todays_revision()}
+    earlier = registry.reads_by_revision(request.coupling).keys() - {
+        todays_revision(request.coupling)
+    }
     if (revision := max(earlier, default=0)) not in stored:
         return ""
     name = request._replace(revision=revision).name

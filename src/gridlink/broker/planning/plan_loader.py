@@ -19,7 +19,7 @@ from gridlink.plan.sums import offload
 from gridlink.plan.sums.broker_sums import summed_early
 from gridlink.plan.sums.early_sums import begun_early
 from gridlink.plan.tiling import tiles
-from gridlink.plan.vectors_and_totals import revision_of, todays_revision
+from gridlink.plan.vectors_and_totals import has_plain_bearings, revision_of, todays_revision
 from gridlink.upgrade.weights import would_lose_totals
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -47,6 +47,8 @@ class Loaded(NamedTuple):
 
 def load(request: PlanRequest, stored: Buffer) -> Loaded:
     schedule, topic = codec.decode(stored, ShardSchedule), request.topic
+    if has_plain_bearings(request.coupling, request.revision):
+        schedule = schedule.with_plain_bearings()
     if schedule.workers:
         assignments = {name: Body.of(each.assignment) for name, each in schedule.workers.items()}
         return Loaded(topic, offload.from_workers(schedule), schedule.tables, {}, assignments)
@@ -138,7 +140,7 @@ class PlanLoader:
         view, request, coupling = self._epoch.view, self._request, self._coupling
         record = view.components[coupling.consumer]
         changeover = record.weights_of(coupling.name)
-        if request.assignment or record.revision == todays_revision():
+        if request.assignment or record.revision >= todays_revision(coupling):
             self._loading = True
             self._load(blob, self._seams)
         elif self._epoch.state.generation < view.run.fence:
@@ -156,7 +158,7 @@ class PlanLoader:
         request, plans = self._request, self._epoch.state.schedules
         refusal = Failure("ConfigError", refused, self._coupling.consumer) if refused else None
         reads = self._registry.reads_by_revision(self._coupling)
-        del reads[todays_revision()]
+        del reads[todays_revision(self._coupling)]
         requests = (request._replace(revision=each) for each in reads if reads[each])
         usable = [(each, reads[each.revision]) for each in requests if each.name in plans]
         self._load(blob, usable, refusal)

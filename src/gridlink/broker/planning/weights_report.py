@@ -14,6 +14,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.spec import ComponentSpec
 from gridlink.plan.schedule import Change, ShardSchedule
 from gridlink.plan.succession import needs_in
+from gridlink.plan.vectors_and_totals import has_plain_bearings
 from gridlink.upgrade.weights import may_have_filled_cells
 from gridlink.wire import messages as m
 
@@ -82,6 +83,10 @@ def report(
         found.differs = bool(todays.change or todays.refusal)
         found.kept_from = found.whole_from if todays.change == Change.CELLS else 0
         found.kept_from = m.ANY if outgoing and outgoing.stays else found.kept_from
+        if outgoing and has_plain_bearings(coupling, outgoing.revision):
+            found.differs = True
+            if coupling.reduced:  # Its totals have no components.
+                found.kept_from = max(found.kept_from, unput(kept))
     for rank in old.keys() | new.keys() if is_usable else old:
         member = epoch.state.members[coupling.consumer][rank]
         cursor, had, has = member.cursors[coupling.name], old.get(rank, set()), new.get(rank, set())

@@ -1,6 +1,7 @@
 """The last step of a get: from a read's rows to its frame, whoever has sent them."""
 
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
 from functools import cached_property, partial
 from math import prod
 from typing import Any, Literal
@@ -12,12 +13,13 @@ from gridlink.client.frame_pool import Field, FramePool
 from gridlink.client.getting.budgets import budget, integrals
 from gridlink.client.getting.conservation import Corrections, correct, corrections
 from gridlink.config.coupling import Coupling
+from gridlink.config.spec import FieldSpec
 from gridlink.grids.arrays import Floats
 from gridlink.plan.field_groups import FieldGroup, field_groups, planes_of
 from gridlink.plan.pieces import field_shape
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import RankSchedule
-from gridlink.regrid import _apply, blocks
+from gridlink.regrid import _apply, blocks, compass
 from gridlink.regrid.blocks import Buffer
 from gridlink.regrid.float_mode import in_standard_mode
 from gridlink.regrid.sparse_operator import Pick, Program, SparseOperator
@@ -26,6 +28,7 @@ Masks = tuple[bytes, bytes] | None
 """From the kernel: a list of planes and the counts of their masks, unless all were valid."""
 Layout = Literal["bundles", "packets", "delivery"]
 """A read's rows come in its senders' bundles, in a packet from each lane, or in one delivery."""
+_COMPONENTS = "components of "
 
 
 class _Programs(dict[Layout, Program]):
@@ -48,8 +51,12 @@ class FieldGroupAssembler:
         k: int,
         cells: tuple[int, ...],
         order: Iterable[str],
+        on_wire: Sequence[int] = (),
     ) -> None:
+        """`on_wire` are its fields' planes there, unless they are the first."""
         self.field_group, self._cells = field_group, cells
+        wire = field_group.passing
+        self._passing = [wire[at] for at in on_wire or range(len(field_group.widths))]
         self._finish = finish = schedule.part.finishes[k]
         self._gathering = schedule.gatherings[k] if schedule.gatherings else None
         self._lanes = [len(lane.routes[k].operator) for lane in schedule.part.lanes.values()]
@@ -62,6 +69,19 @@ class FieldGroupAssembler:
         self.conversion: bytes | None = None
         """A factor and an offset for each plane, to the consumer's units."""
         self.is_staged = finish.stages is not None
+        self.bearings = {} if schedule.part.plain_bearings else field_group.bearings
+        self._compass = self._of_components(schedule, k) if self.bearings else None
+
+    def _of_components(self, schedule: RankSchedule, k: int) -> "FieldGroupAssembler":
+        """It makes each bearing's plain mean before any conversion, and its components' means."""
+        fields, on_wire, at = {}, list[int](), len(self._passing)
+        for name in self.bearings:
+            spec = fields[name] = self.field_group.fields[name]
+            count = compass.COMPONENTS * planes_of(spec)
+            fields[_COMPONENTS + name] = FieldSpec(levels=count)
+            on_wire += [*range(at)[self.planes[name]], *range(at, at := at + count)]
+        group = replace(self.field_group, fields=fields, bearings={})
+        return FieldGroupAssembler(group, schedule, k, self._cells, fields, on_wire)
 
     @cached_property
     def _of_entries(self) -> Program:
@@ -96,7 +116,7 @@ class FieldGroupAssembler:
         if layout == "bundles":
             assert self._gathering is not None
             sizes, (operator, begun) = self._gathering.sizes, self._gathering.through(operator)
-        picks = [p._replace(width_out=w) for p, w in zip(field_group.passing, widths, strict=True)]
+        picks = [p._replace(width_out=w) for p, w in zip(self._passing, widths, strict=True)]
         return operator.compile(sizes, picks, field_group.arithmetic, begun=begun)
 
     def totals(self, layout: Layout, inbox: list[Buffer]) -> Floats:
@@ -118,19 +138,29 @@ class FieldGroupAssembler:
         With `any_put`, a staged source that was valid at any put counts as valid at all of them.
         """
         program, conversion = self.programs[layout], self.conversion if converted else None
+        rows_in = inbox
         if (stages := self._finish.stages) is not None:
             rows = blocks.read(block := _apply.combine(program, inbox))
             if stages.only_copy(rows):
-                program, inbox = self._past_stages, [block]
+                program, rows_in = self._past_stages, [block]
             else:
                 entries = stages.apply(rows, self.field_group.arithmetic.extreme)
                 if any_put and entries.counts is not None:
                     entries = entries._replace(counts=(entries.counts != 0) * float(entries.steps))
-                program, inbox = self._of_entries, [blocks.write(entries)]
+                program, rows_in = self._of_entries, [blocks.write(entries)]
         buffer = self.pool.take()
         fields.update(buffer.fields)
         memory = [*map({**fields, **into}.__getitem__, self.planes)] if into else buffer.memory
-        return _apply.finish(program, inbox, memory, buffer.flags, conversion)
+        masks = _apply.finish(program, rows_in, memory, buffer.flags, conversion)
+        if self._compass:
+            self._compass.fill(layout, inbox, means := dict[str, Field]())
+            for name, turn in self.bearings.items():
+                values, plain = np.asarray(fields[name]), np.asarray(means[name])
+                components = np.asarray(means[_COMPONENTS + name])
+                components = components.reshape(compass.COMPONENTS, *values.shape)
+                factor = np.frombuffer(conversion)[2 * self.planes[name].start] if conversion else 1
+                compass.mend(values, plain, components, turn, factor)
+        return masks
 
     def kinds(self, masks: Masks) -> dict[str, bytes]:
         """For each field, which masks its planes have."""
@@ -187,9 +217,11 @@ class FrameAssembler:
         first, *others = self._field_groups
         self._whole_fraction = partial(first.fraction, None)
         self._conserves = coupling.input.conserves
-        self._plain = None if others or first.is_staged or self._conserves else first
+        self._bearings = {name for each in self._field_groups for name in each.bearings}
+        is_corrected = self._conserves or bool(self._bearings)
+        self._plain = None if others or first.is_staged or is_corrected else first
         """Most inputs are one field group of weighted sums."""
-        self.builds_in_place = not self._conserves and not any(
+        self.builds_in_place = not is_corrected and not any(
             each.is_staged or each.field_group.budget for each in self._field_groups
         )
         """Whether the kernels write each value once, and sound rows cannot be refused."""
@@ -235,7 +267,7 @@ class FrameAssembler:
 
         numbers: Corrections = {}
         if self._conserves and (trailers := inboxes.pop()):
-            numbers = corrections(self._coupling, t, trailers)
+            numbers = corrections(self._coupling, t, trailers, self._bearings)
         for assembler, inbox in zip(assemblers, inboxes, strict=True):
             if not assembler.field_group.budget:
                 masks.append(fill(assembler, inbox, plain))

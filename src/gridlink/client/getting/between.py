@@ -17,8 +17,8 @@ from gridlink.client.getting.merged_input import MergedInput
 from gridlink.client.getting.read_cursor import ReadCursor, ReadReceipt
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
+from gridlink.config.bearings import bearings_as_got
 from gridlink.config.coupling import BetweenCoupling
-from gridlink.config.meaning import is_bearing
 from gridlink.config.times.between import Line
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
@@ -108,7 +108,7 @@ class BetweenInput:
         self.cursors: list[ReadCursor] = [self.cursor]
         self.next_time, self.reached = self.cursor.next_time, served.reached
         self._confirmation = Confirmation(session)
-        self._specs = coupling.fields
+        self._specs, self._turns = coupling.fields, bearings_as_got(coupling)
         self._rules = {name: field.between for name, field in coupling.input.fields.items()}
         self._pool = FramePool(self._specs, cells, self._specs)
         self._held: dict[int, Frame] = {}
@@ -169,8 +169,9 @@ class BetweenInput:
                 values[...], missing[...] = frames[0][name], vars(frames[0][name])["_mask"]
                 continue
             if (line := self._lines.get(name)) is None:
-                bearing = is_bearing(self._specs[name].standard_name, self._specs[name].units)
-                line = Line(np.asarray(one[name]), np.asarray(other[name]), bearing)
+                line = Line(
+                    np.asarray(one[name]), np.asarray(other[name]), self._turns.get(name, 0)
+                )
                 self._lines[name] = line
             line.at(share, values)
             np.logical_or(vars(one[name])["_mask"], vars(other[name])["_mask"], missing)
@@ -186,5 +187,5 @@ def _fraction(sources: Mapping[str, tuple[Frame, ...]], share: float, name: str)
     if len(sources[name]) == 1:
         return sources[name][0].fraction(name)
     one, other = sources[name]
-    fraction = Line(one.fraction(name), other.fraction(name), False).at(share)
+    fraction = Line(one.fraction(name), other.fraction(name)).at(share)
     return np.where(one[name].mask | other[name].mask, 0.0, fraction)

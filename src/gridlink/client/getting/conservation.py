@@ -1,6 +1,6 @@
 """`conserve`, at a consumer rank: every rank finds the same factor or constant in the trailers."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 
 import numpy as np
 
@@ -21,8 +21,13 @@ _NOISE = 1e-6
 """An integral this small beside its terms may be only the rounding of a float32."""
 
 
-def corrections(coupling: Coupling, t: int, trailers: Sequence[Buffer]) -> Corrections:
-    """A field of another version is not in this frame, so it must not stop the read."""
+def corrections(
+    coupling: Coupling, t: int, trailers: Sequence[Buffer], bearings: Container[str]
+) -> Corrections:
+    """A field of another version is not in this frame, so it must not stop the read.
+
+    Bearings have no integral to keep.
+    """
     read, found = coupling.input, dict[str, list[float]]()
     planes = [
         (group, name)
@@ -33,7 +38,7 @@ def corrections(coupling: Coupling, t: int, trailers: Sequence[Buffer]) -> Corre
     shown = {own: name for name, own in served_names(read, coupling.puts_in(t)[0]).items()}
     for (group, name), integrals in zip(planes, trailer.read(trailers, len(planes)), strict=True):
         try:
-            if name in shown:
+            if name in shown and name not in bearings:
                 number = _correction(group, read.conserve_of(name), integrals)
                 found.setdefault(name, []).append(number)
         except (OutOfRange, ConfigError) as error:

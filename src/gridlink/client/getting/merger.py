@@ -17,13 +17,14 @@ from gridlink.client.frame import Frame
 from gridlink.client.frame_pool import FrameBuffer, FramePool
 from gridlink.client.getting.assembler import FieldGroupAssembler, Masks
 from gridlink.client.getting.unit_conversion import ConvertingAssembler
+from gridlink.config.bearings import bearings_as_got
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.grids.arrays import Bools, Floats, starts_of
 from gridlink.plan.field_groups import width_of
 from gridlink.plan.pieces import field_shape
 from gridlink.plan.registration import LocalCells, Registration
 from gridlink.plan.schedule import RankSchedule
-from gridlink.regrid import _apply, blocks
+from gridlink.regrid import _apply, blocks, compass
 from gridlink.regrid.blocks import Buffer
 from gridlink.regrid.float_mode import in_standard_mode
 from gridlink.regrid.sparse_operator import Arithmetic, Pick, Program, SparseOperator
@@ -74,6 +75,9 @@ class PartAssembler(ConvertingAssembler):
             for name, k in self._field_group_of.items()
         }
         """As `plan.weighting.Weighting` has them."""
+        self.turns = {
+            n: turn for n, turn in bearings_as_got(coupling).items() if n in self._bearings
+        }
 
     def move_to(self, arrays: Arrays) -> None:
         """These fields' values lie there from now on."""
@@ -111,6 +115,10 @@ class _Blend(NamedTuple):
     """The cells that take the number of `fill`."""
     fraction: Floats
     shares: list[Floats]
+    weights: list[Floats]
+    """As the shares, but filled cells have them too."""
+    divisors: list[Floats] | None
+    """If the parts' values hold their own fractions: those."""
 
 
 class _Batch(NamedTuple):
@@ -142,6 +150,7 @@ class Merger:
             self._sources[levels] = [self._block(part, names) for part in parts]
             for k, name in enumerate(names):
                 self._picks[name] = Pick(k, width := width_of(specs[name]), width)
+        self._turns = {name: turn for part in parts for name, turn in part.turns.items()}
         self._batches: list[_Batch] = []
         self._numbers: list[bytes | None] = []
         """Which planes had which masks when the batches were made."""
@@ -163,6 +172,8 @@ class Merger:
             arrays: list[NDArray[Any]] = [*map(fields.__getitem__, names)]
             numbered = blends[names[0]].numbered
             _apply.finish(program, sources, arrays, buffer.flags[flags], None)
+            for name in self._turns.keys() & names if self._turns else ():
+                self._mend_bearing(name, np.asarray(fields[name]))
             for name in () if numbered is None else names:
                 np.copyto(np.asarray(fields[name]), self._coupling.merge.fill, where=numbered)
                 np.copyto(np.ma.getmaskarray(fields[name]), False, where=numbered)
@@ -171,6 +182,21 @@ class Merger:
         }
         window = self._coupling.puts_in(time)
         return Frame(time, window, fields, partial(_share, blends, None), None, self._specs, parts)
+
+    @np.errstate(all="ignore")
+    def _mend_bearing(self, name: str, merged: NDArray[Any]) -> None:
+        """It is one if any part says so. Such a part's values never hold their fractions."""
+        blend, turn = self._blends[name], self._turns[name]
+        total, plain = reduce(np.add, blend.weights), np.zeros(merged.shape)
+        means = np.zeros((compass.COMPONENTS, *merged.shape))
+        for k, (part, weight) in enumerate(zip(self.parts, blend.weights, strict=True)):
+            values = part.values[name]
+            if blend.divisors and name not in part.turns:
+                values = values / blend.divisors[k]
+            plain += np.where(weight != 0, weight / total * values, 0)
+            means += np.where(weight != 0, weight / total * compass.components(values, turn), 0)
+        np.copyto(merged, plain, where=total != 0)
+        compass.mend(merged, plain, means, turn)
 
     def _block(self, part: PartAssembler, names: list[str]) -> Buffer:
         shape = field_shape(self._specs[names[0]], self._exists.shape)
@@ -237,9 +263,9 @@ class Merger:
         counts = (table != 0) & (total != 0).ravel()
         if undivided:  # Such values hold their own fractions already.
             table /= np.array(own).reshape(table.shape)
-        return _Blend(
-            _sums(table, counts), Arithmetic(by_cell=undivided), numbered, fraction, shares
-        )
+        operator, divisors = _sums(table, counts), own if undivided else None
+        arithmetic = Arithmetic(by_cell=undivided)
+        return _Blend(operator, arithmetic, numbered, fraction, shares, weights, divisors)
 
     def _less_the_rest(self, own: list[Floats], name: str) -> list[Floats]:
         """The rest may hold anything where it has no share, so round-off must give it none."""

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from gridlink.client.grid_check import GridCheck as GridCheck
 from gridlink.client.grid_check import role_in
 from gridlink.client.level_check import REORDERED, is_reordered, other_levels, own_coordinate
-from gridlink.config.meaning import component_of, disagreement, is_bearing
+from gridlink.config.meaning import component_of, disagreement, full_turn
 from gridlink.config.spec import FieldSpec, Levels
 from gridlink.config.units import same_units
 from gridlink.errors import ConfigError
@@ -48,7 +48,7 @@ class StoredField:
         self.component = stated_component(file, variable, spec)
         self.step_type = file.text(variable, "GRIB_stepType")
         self.is_classes = _is_classes(file, variable)
-        self.is_bearing = is_bearing(self.standard_name, self.units)
+        self.turn = full_turn(self.standard_name, self.units)
         self._is_kelvin = bool(self.units) and same_units(self.units, "K")
         is_of_the_sea = bool(re.fullmatch(_STATES_OF_THE_SEA, self.standard_name))
         self.is_never_zero = self._is_kelvin or is_of_the_sea

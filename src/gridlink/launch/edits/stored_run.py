@@ -425,7 +425,7 @@ class StoredRun:
         for shard, state in self.states.items():
             stored = stored_revisions(state.schedules).get(coupling.key, {})
             served = reads_by_revision(record, coupling, self.view.run.rewinds, stored)
-            for revision in stored.keys() - {todays_revision()}:
+            for revision in stored.keys() - {todays_revision(coupling)}:
                 if read in served.get(revision, ()):
                     found[shard] = state.schedules[stored[revision]]
         return found

@@ -33,7 +33,7 @@ class Integrals(NamedTuple):
 
 
 def capacity(coupling: Coupling) -> int:
-    planes = sum(len(each.packing) for each in field_groups(coupling) if each.conserved)
+    planes = sum(len(each.widths) for each in field_groups(coupling) if each.conserved)
     return 8 * _FIGURES * fixup.MOST_TERMS * planes
 
 
@@ -79,7 +79,7 @@ class _Group:
         group, found = self._field_group, list[fixup.ExactSum]()
         prepare = group.preparation.apply if group.preparation else np.asarray
         read = [(blocks.columns(prepare(pieces[rank])), rows) for rank, rows in self._rows.items()]
-        for pick in group.packing:
+        for pick in group.packing[: len(group.widths)]:
             own = [(*planes[pick.source], rows) for planes, rows in read]
             values = np.concatenate([np.zeros(0), *(plane[rows] for plane, _, rows in own)])
             found += fixup.by_sign(values * self._wanted) + fixup.by_sign(values * self._found)
