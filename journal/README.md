@@ -18,6 +18,7 @@ describes today's system.
 - [Bundles on a native thread](the-courier.md)
 - [When a cursor is sent](cursors.md)
 - [One block layout and one kernel](kernels.md)
+- [How a direction is blended](directions.md)
 - [Rows before their piece](rows-before-their-piece.md)
 - [The cases beside the usual one](wide-cases.md)
 - [Checkpoints off the models' path](checkpoints-off-the-path.md)

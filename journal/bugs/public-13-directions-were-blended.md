@@ -9,7 +9,9 @@
 **Cause.** Only `between` knew a direction by its standard name.
 
 **Fix.** A direction travels with its cosine and sine, and the consumer takes their angle: in maps, time means, expressions
-and merges. [The design](../directions.md) has the options. The archiver's monthly mean is that of unit vectors too.
+and merges. [The design](../directions.md) has the options. The archiver's monthly mean is that of unit vectors too, those of
+its reads. A guest no longer keeps directions in files of their own, which had made it refuse its archive if it gained
+`--monthly` (`clients40/05`, by an independent tester (a model) of the clients; tests/apps/test_archive_directions.py).
 
 **Cost.** A direction takes three more float64 planes on the wire and in totals. Its input no longer builds frames in
 place, or has its rows made by the producer's ranks. Inputs with no direction are untouched. A mean that crossed no end of the

@@ -1,10 +1,11 @@
 """Public: the run file as data, and the arithmetic of its times."""
 
+from gridlink.config.bearings import bearings_as_got
 from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
 from gridlink.config.cuts import PENDING, cut_period
 from gridlink.config.directions import ON_EARTH, on_earth
 from gridlink.config.levels import Axis, attributes, axis_of, dimension_names
-from gridlink.config.meaning import component_of, is_bearing
+from gridlink.config.meaning import component_of
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import (
     MAIN_GRID,
@@ -57,7 +58,7 @@ __all__ = [
     "duration_text",
     "field_shape",
     "inputs_of",
-    "is_bearing",
+    "bearings_as_got",
     "longest",
     "next_due",
     "on_earth",

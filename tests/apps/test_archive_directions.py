@@ -33,27 +33,25 @@ def put(link, steps, pair=(350, 30)):
 
 
 @pytest.mark.parametrize(
-    ("options", "file", "expected"),
+    ("options", "file"),
     [
-        ([], "air_out{}_2030-02-2*.nc", [350, 30]),
-        (["--lag", "12h"], "air_out{}_2030-02-2*.nc", [30, 350]),
-        (["--grid", "1x1"], "air_out{}_2030-02-2*.nc", [350]),
-        (["--monthly"], "monthly/air_out{}_2030-02.nc", [10, 10]),
+        ([], "air_out_2030-02-2*.nc"),
+        (["--lag", "12h"], "air_out_2030-02-2*.nc"),
+        (["--grid", "1x1"], "air_out_2030-02-2*.nc"),
+        (["--monthly"], "monthly/air_out_2030-02.nc"),
     ],
 )
-def test_a_guest_keeps_directions_out_of_its_means(start_run, options, file, expected):
+def test_a_guests_means_of_directions_are_right(start_run, options, file):
     run = start_run(AIR.replace("02-01", "01-29"))
-    out, files = run.dir / "archive", [file.format(end) for end in ("", "__directions")]
     with run.join("air", grid=GRID) as link:
         guest = run.start(gridlink_command("archive", *options))
         wait_until(lambda: any(c.guest and c.joined for c in run.status().components))
         put(link, range(64))
-        wait_until(lambda: all(any(out.glob(each)) for each in files))
+        wait_until(lambda: any((run.dir / "archive").glob(file)))
         guest.signal(signal.SIGINT)
         guest.wait()
-    means, directions = (xarray.load_dataset(min(out.glob(each))) for each in files)
-    assert "d" not in means and np.allclose(means.t, 190)
-    np.testing.assert_allclose(directions.d.values.ravel(), expected)
+    means = xarray.load_dataset(min((run.dir / "archive").glob(file)))
+    assert np.allclose(means.t, 190) and np.allclose(means.d, 10)
 
 
 @pytest.mark.parametrize(
@@ -81,16 +79,27 @@ def test_a_months_mean_direction_is_that_of_its_vectors(start_run, pair, mean, i
     np.testing.assert_allclose(month.t, np.mean(pair))
 
 
-@pytest.mark.parametrize("first", [[], ["--reduce", "mean"]], ids=["apart", "together"])
-def test_a_guests_series_goes_on_as_it_was_begun(start_run, first):
+@pytest.mark.parametrize("unit", ["rad", "degree"])
+def test_so_is_that_of_an_expression_in_either_unit(start_run, unit):
+    factor = np.pi / 180 if unit == "rad" else 1
+    fields = f', fields.d = {{ expr = "d * {factor}", units = "{unit}" }} }}'
+    run = start_run(AIR + ARCHIVER.replace(" }", fields))
+    archiver = start_archiver(run, "--monthly")
+    with run.join("air", grid=GRID) as link:
+        put(link, range(56))
+    results([archiver])
+    month = xarray.load_dataset(run.dir / "archive/monthly/wind_2030-02.nc")
+    np.testing.assert_allclose(month.d, 10 * factor)
+
+
+def test_a_guests_series_may_gain_monthly_means(start_run):
     run = start_run(AIR, up=False)
-    for job, options in enumerate([first, []]):
+    for job, options in enumerate([[], ["--monthly"]]):
         run.up()
         with run.join("air", grid=GRID) as link:
             guest = run.start(gridlink_command("archive", *options))
             wait_until(lambda: sum(r.state in LIVE for r in run.status().ranks) == 2)
             put(link, range(8 * job, 8 * job + 8))
-        (said,) = results([guest])
+        results([guest])
         run.down()
-    last = xarray.load_dataset(run.dir / "archive/air_out_2030-02-07.nc")
-    assert ("d" in last) == ("plain means of d" in said) == bool(first)
+    assert np.allclose(xarray.load_dataset(run.dir / "archive/air_out_2030-02-07.nc").d, 10)

@@ -25,11 +25,11 @@ def bearings(coupling: Coupling) -> dict[str, float]:
 
 
 def bearings_as_got(coupling: Coupling) -> dict[str, float]:
-    """The same in the consumer's units."""
-    fields = coupling.input.fields
+    """The same in the consumer's units. A merged field is one if it is in any part."""
     return {
-        name: turn * getattr(fields[name].conversion, "factor", 1)
-        for name, turn in bearings(coupling).items()
+        name: turn * getattr(part.input.fields[name].conversion, "factor", 1)
+        for part in coupling.each_part()
+        for name, turn in bearings(part).items()
     }
 
 

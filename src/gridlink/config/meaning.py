@@ -50,11 +50,6 @@ def full_turn(standard_name: str, units: str) -> float:
     return math.tau if units in ("rad", "radian", "radians") else 0
 
 
-def is_bearing(standard_name: str, units: str) -> bool:
-    """Whether it is such an angle in degrees."""
-    return full_turn(standard_name, units) == 360
-
-
 def are_opposite(one: str, other: str) -> bool:
     """Whether two standard names count their quantities in opposite directions."""
     ours, theirs = set(_words(one)), set(_words(other))

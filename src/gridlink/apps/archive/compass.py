@@ -1,4 +1,4 @@
-"""Means of directions in degrees."""
+"""Means of directions in units of which `turn` is a full turn."""
 
 import numpy as np
 
@@ -6,13 +6,13 @@ from gridlink.geometry import Floats
 
 
 @np.errstate(invalid="ignore")  # An unmasked infinity is data.
-def components(bearings: Floats) -> Floats:
-    angles = np.radians(bearings)
+def components(bearings: Floats, turn: float) -> Floats:
+    angles = np.radians(bearings * (360 / turn))
     return np.stack([np.sin(angles), np.cos(angles)])
 
 
-def mean_bearing(vector: list[Floats], total: Floats) -> Floats:
+def mean_bearing(vector: list[Floats], total: Floats, turn: float) -> Floats:
     """From sums of `components`. It counts from -180 where the plain `total` is negative."""
     lowest = np.where(total < 0, -180, 0)
     angles = np.degrees(np.arctan2(vector[0], vector[1])).round(12)
-    return np.asarray((angles - lowest) % 360 + lowest)
+    return np.asarray(((angles - lowest) % 360 + lowest) * (turn / 360))

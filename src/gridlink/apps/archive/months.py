@@ -22,7 +22,7 @@ from gridlink.apps.archive.compass import components, mean_bearing
 from gridlink.apps.archive.meaning import Meaning, quantities, rescaling
 from gridlink.dates import date_of, month_around
 from gridlink.geometry import Floats
-from gridlink.spec import PENDING, Coupling, RunSpec, count_due, cut_period, is_bearing
+from gridlink.spec import PENDING, Coupling, RunSpec, bearings_as_got, count_due, cut_period
 from gridlink.util.durable import sync_folder, write_whole
 
 log = logging.getLogger(__name__)
@@ -182,7 +182,7 @@ class Month:
         if begin == first or self.has_passed(begin + 1):
             return False
         is_outdated = self._unweighted != self._extensive() & self._totals.keys()
-        is_blended = any(len(all_) == 3 and self._is_bearing(n) for n, all_ in self._totals.items())
+        is_blended = any(len(self._totals.get(name, ())) == 3 for name in self._turns)
         return self._reach != (first, begin) or (is_outdated and self._by_cover) or is_blended
 
     def recount(self, t: int, begin: int, frames: Iterable[Frame]) -> None:
@@ -209,7 +209,8 @@ class Month:
         for name, (total, weight, _, *vector) in totals.items():
             is_weighted = self._by_cover and name not in self._unweighted
             divisor = np.where(weight > 0, weight, 1) if is_weighted else reads
-            mean = mean_bearing(vector, total) if vector else total / divisor
+            turn = self._turns.get(name) if vector else None
+            mean = mean_bearing(vector, total, turn) if turn else total / divisor
             means[name] = np.ma.masked_array(mean, ~(weight > 0))
         return Frame(
             self._reach[1], self._reach, means, lambda name: np.nan_to_num(totals[name][2]) / reads
@@ -294,9 +295,9 @@ class Month:
     def _extensive(self) -> set[str]:
         return {name for name, spec in self._read.fields.items() if spec.extensive}
 
-    def _is_bearing(self, name: str) -> bool:
-        spec = self._read.fields.get(name)
-        return spec is not None and is_bearing(spec.standard_name, spec.units)
+    @property
+    def _turns(self) -> dict[str, float]:
+        return bearings_as_got(self._read)
 
     def _file(self, band: range) -> Path:
         return self._folder / f"{band.start}-{band.stop}.totals"
@@ -311,7 +312,7 @@ class Month:
         # A cell that is filled from its nearest neighbour has a value, but no fraction.
         weight = np.where(fraction > 0, fraction, ~np.ma.getmaskarray(field))
         is_weighted = self._by_cover and name not in unweighted
-        vector = components(values) * weight if self._is_bearing(name) else ()
+        vector = components(values, turn) * weight if (turn := self._turns.get(name)) else ()
         return np.stack([values * weight if is_weighted else values, weight, fraction, *vector])
 
     def _count(

@@ -51,7 +51,6 @@ def command(
     """Write a run's fields as CF NetCDF: by default, daily means of them all."""
     from gridlink import RunHandle
     from gridlink.apps.archive.archiver import archive
-    from gridlink.apps.archive.bearings import with_bearings_apart
     from gridlink.apps.archive.region import refuse_global_reads
     from gridlink.apps.choices import box_of, chosen_grid, guest_inputs, is_size
     from gridlink.apps.consumer import Consumer
@@ -64,10 +63,7 @@ def command(
     inputs, out = None, out or handle.path / "archive"
     if not component:
         keys["reduce"] = reduce or "mean"
-        run = handle.spec()
-        inputs = guest_inputs(run, sources or [], options.names(fields), DAY, **keys)
-        if not reduce:
-            inputs = with_bearings_apart(run, inputs, out, bool(grid), monthly)
+        inputs = guest_inputs(handle.spec(), sources or [], options.names(fields), DAY, **keys)
     name = component or name or "guest_archiver"
     box = box_of(region) if region and not is_size(grid) else None
     chosen = chosen_grid(grid, "" if box else region)
