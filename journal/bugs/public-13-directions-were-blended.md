@@ -18,8 +18,8 @@ place, or has its rows made by the producer's ranks. Inputs with no direction ar
 range changes too, since it is now that of unit vectors: 10, 20 and 90 give 38.7, not 40.
 
 **Tests.** tests/plan/test_bearings.py, tests/runs/test_directions.py, and with a folder that 0.6.0 wrote,
-tests/runs/test_directions_across_the_upgrade.py. All were seen to fail with `bearings` giving none. The last also fails
-with no changeover, by a `ReplayMismatch`.
+tests/runs/test_directions_across_the_upgrade.py. With `bearings` giving none, 52 of their 72 cases were seen to fail; the
+others guard what must not change. The upgrade's test also fails with no changeover, by a `ReplayMismatch`.
 
 **What failed.**
 

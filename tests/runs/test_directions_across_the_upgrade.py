@@ -11,6 +11,7 @@ import pytest
 from tests.harness import Run, cli
 from tests.runs import stored
 from tests.runs.meanings import band, row
+from tests.runs.test_edits import edit
 
 TEXT = """
 [components.air]
@@ -62,6 +63,12 @@ def test_repeated_reads_and_begun_means_stay_plain_and_later_ones_are_right(run)
 
 def test_after_a_rewind_all_new_puts_are_blended_rightly(run):
     assert cli("rewind", "--dir", run.dir).returncode == 0
+    assert job(run, 9) == ([5] * 5, [185, 5, 5])
+
+
+def test_an_edit_may_come_first(run):
+    assert cli("rewind", "--dir", run.dir).returncode == 0
+    edit(run, TEXT.replace('"air.out"\n', '{ from = "air.out", delivery = "bundled" }\n'))
     assert job(run, 9) == ([5] * 5, [185, 5, 5])
 
 
