@@ -72,7 +72,7 @@ class ComponentPlanes(NamedTuple):
     """For each, its bearing's plane."""
 
     def added_to(self, total: Buffer) -> Buffer:
-        """Up to 0.6.0, totals had none. A graft's flags stay last."""
+        """An earlier release kept none. A graft's flags stay last."""
         masks = [*blocks.masks_of(total)]
         if len(masks) >= self.first + len(self.bearings):
             return total
