@@ -249,6 +249,12 @@ def test_a_model_need_take_no_checkpoint_at_the_runs_end(start_run):
         ("(mkdir out || true) && ./m | tee log", False, True),
         ("LAST=$(cat last || true) ./m | tee log", False, True),
         ("bash -lc './m | tee log'", False, True),
+        ("./m | tee log; rm -f core || true", False, True),
+        ("./m | tee log\nrm -f core || true", False, True),
+        ("(./m; rm -f core || true) | tee log", False, True),
+        ("(ulimit -c 0; ./m) || true", True, False),
+        ("\ncd sea &&\n./m \\\n  --fast || true\n", True, False),
+        ("true", True, False),
         ("./m 'a|b' \"|| true\"", False, False),
     ],
 )

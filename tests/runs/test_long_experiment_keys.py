@@ -46,7 +46,7 @@ def test_keys_that_cannot_work_are_refused(text, words):
 
 def test_a_command_has_its_own_folder_and_variables(tmp_path):
     (tmp_path / "sea").mkdir()
-    text = model("ocean", puts=True, cwd="sea", command="echo $DEPTH > found")
+    text = model("ocean", cwd="sea", command="echo $DEPTH > found")
     run = Run(tmp_path, text + "[components.ocean.env]\nDEPTH = 4000\n")
     assert cli("run", run.file, "--dir", run.dir).returncode == 0
     assert (tmp_path / "sea/found").read_text() == "4000\n"

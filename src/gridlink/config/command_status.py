@@ -9,9 +9,11 @@ _FORGIVES = re.compile(
 """With nothing after it but a pipe. Otherwise it is another program's failure that is forgiven."""
 _TEST = re.compile(r"\|\|\s*(?:test|\[\[?)\s[^|;&)\n]*")
 _STATUS_IS = re.compile(r"""\$\?"?\s+(?:==?|-eq)\s+["']?(\d+)""")
+_GROUP = re.compile(r"[({][^(){}]*[)}]")
+_NEXT_STATEMENT = re.compile(r";|[^\s&|({][ \t]*\n")
 _INNER_SHELL = re.compile(r"""\b(?:ba|da|k|z)?sh\s+-\w*c\s+(['"])(.*?)\1""", re.DOTALL)
 _PIPE = re.compile(r"(?<![|>])\|(?!\|)")
-_QUOTED = re.compile(r"""\\.|'[^']*'|"[^"]*"|`[^`]*`|\$\([^()]*\)""")
+_QUOTED = re.compile(r"""\\.|'[^']*'|"[^"]*"|`[^`]*`|\$\([^()]*\)""", re.DOTALL)
 
 
 def is_only_python(command: str) -> bool:
@@ -29,11 +31,21 @@ def forgives(command: str, status: int | None = None) -> bool:
     for test in tests:
         command = command.replace(test, "|| false")
     is_named = bool(named) if status is None else status in named
-    return is_named or bool(_FORGIVES.search(_shell_words(command)))
+    return is_named or _forgives_all(_shell_words(command).strip())
 
 
 def has_pipe(command: str) -> bool:
     return bool(_PIPE.search(_shell_words(command)))
+
+
+def _forgives_all(words: str) -> bool:
+    """After several statements, the words do not say whether the last is the model's."""
+    if not (clause := _FORGIVES.search(words)):
+        return words in ("true", ":")
+    before = words[: clause.start()]
+    while _GROUP.search(before):
+        before = _GROUP.sub("_", before)
+    return not _NEXT_STATEMENT.search(before)
 
 
 def _shell_words(command: str) -> str:
