@@ -2,16 +2,19 @@
 
 import shutil
 import socket
+import tempfile
 from pathlib import Path
 
 import pytest
 
 import gridlink
+from gridlink.client.net.caller import calling
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.messages import GetSeats, Seats
 from tests.cluster.seeds import etcd_or_skip
-from tests.harness import cli, gridlink_command, wait_until
+from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.launch.runs import HOSTS, free_seeds, token_file
-from tests.launch.test_identity_apart import start, stopped
+from tests.launch.test_identity_apart import Job, start, stopped
 from tests.launch.test_voters import voters
 from tests.runs.stories import GRID, exchange, pair
 
@@ -41,11 +44,27 @@ def test_commands_for_an_old_folder_leave_the_run_at_its_addresses_alone(old, st
     assert all(broker.alive for broker in brokers)
 
 
-@pytest.mark.parametrize("place", ["renamed", "moved/renamed"])
-def test_commands_for_a_backup_leave_its_renamed_original_alone(old, place):
-    shutil.copytree(old.path / "disk0", backup := old.path / "backup", ignore=_sockets)
+@pytest.fixture
+def elsewhere():
+    """A folder on another file system."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as path:
+        yield Path(path)
+
+
+@pytest.mark.parametrize(
+    ("place", "copy"),
+    [
+        ("renamed", "{own}/backup"),
+        ("moved/renamed", "{own}/backup"),
+        ("moved/renamed", "{own}/disk0"),
+        ("moved/renamed", "{other}/backup"),
+    ],
+)
+def test_commands_for_a_backup_leave_its_renamed_original_alone(old, elsewhere, place, copy):
     (old.path / "moved").mkdir()
     (old.path / "disk0").rename(folder := old.path / place)
+    backup = copy.format(own=old.path, other=elsewhere)
+    shutil.copytree(folder, backup, ignore=_sockets)
     seeds = ",".join(RunFolder(folder).manifest().seeds)
     brokers = [renamed(old, seeds, 0, "--name", "m0", "--dir", folder)]
     brokers += [start(old, seeds, index) for index in (1, 2)]
@@ -54,6 +73,17 @@ def test_commands_for_a_backup_leave_its_renamed_original_alone(old, place):
     assert cli("detach", "air", "--dir", backup).returncode
     cli("down", "--dir", backup)
     assert voters(folder) and all(broker.alive for broker in brokers)
+
+
+def test_a_call_that_is_made_before_a_restored_folder_has_started_is_answered_once_it_has(old):
+    (folder := old.path / "disk0").rename(aside := old.path / "aside")
+    shutil.copytree(aside, folder, ignore=_sockets)
+    shutil.rmtree(aside)
+    with calling(RunFolder(folder)) as caller:
+        job = Job(old)
+        caller.send(job.folder.card("m0").address, GetSeats())
+        caller.wait(PATIENCE)
+    assert isinstance(caller.reply, Seats)
 
 
 def _sockets(folder, names):

@@ -19,10 +19,12 @@ from gridlink.util.own_files import ONLY_OWNER_WRITES, require_own, require_secr
 from gridlink.wire import stamp
 from gridlink.wire.identity import (
     UNNAMED,
+    UNSTARTED,
     Home,
     Identity,
     has_crossed,
     home_at,
+    is_unstarted,
     new_id,
     original_of,
     was_rewritten,
@@ -336,12 +338,8 @@ class RunFolder:
         manifest = self.manifest()
         if manifest.identity is None or manifest.home is None:
             return ""
-        is_new = self.path.stat().st_ino != manifest.home.inode  # Only then is a search worth it.
-        if self.data_dir("").exists() and (
-            was_rewritten(self.path, manifest.home)
-            or original_of(self.path, manifest.home, search=is_new)
-        ):
-            return "an unstarted copy"
+        if self.data_dir("").exists() and is_unstarted(self.path, manifest.home):
+            return UNSTARTED
         return manifest.identity.run
 
     def served(self) -> Identity:

@@ -15,7 +15,11 @@ from msgspec import Struct
 
 UNNAMED = "unnamed-"
 """With a random end, it stands for the run of a disk that was copied before it was stamped."""
+UNSTARTED = "an unstarted copy"
+"""What such a folder greets with, so that no run obeys it."""
 _LOCAL = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs"}
+_STEADY = {*_LOCAL, "tmpfs", "nfs", "nfs4", "lustre", "gpfs"}
+"""A folder has one inode number there, for every client. Through FUSE or SMB it need not."""
 _LARGEST_MANIFEST = 64 << 20
 
 
@@ -59,6 +63,14 @@ def was_rewritten(path: Path, home: Home) -> bool:
     """Whether it has another name and inode on the same file system, which no rename gives."""
     now = home_at(path, home.nonce)
     return now.device == home.device and now.path != home.path and now.inode != home.inode
+
+
+def is_unstarted(path: Path, home: Home) -> bool:
+    """Whether it is not the folder that last started brokers, though it has that one's files."""
+    is_new = path.stat().st_ino != home.inode  # Only then is a search worth it.
+    if is_new and _count_on(_STEADY, path):
+        return True
+    return was_rewritten(path, home) or bool(original_of(path, home, search=is_new))
 
 
 def has_crossed(path: Path, home: Home) -> bool:
@@ -107,14 +119,17 @@ def _same_folder(one: Path, other: Path) -> bool:
     first, second = one.stat(), other.stat()
     if first.st_ino != second.st_ino or first.st_dev == second.st_dev:
         return first.st_ino == second.st_ino
-    from gridlink.util.mounts import mounts_of
-
-    local = [mount for mount in mounts_of([one, other]).values() if mount.kind in _LOCAL]
-    if len(local) == 2:
+    if _count_on(_LOCAL, one, other) == 2:
         return False
     with suppress(OSError):
         return _shows_a_new_file(one, other)
     return first.st_ctime_ns == second.st_ctime_ns
+
+
+def _count_on(kinds: set[str], *paths: Path) -> int:
+    from gridlink.util.mounts import mounts_of
+
+    return sum(mount.kind in kinds for mount in mounts_of(paths).values())
 
 
 def _shows_a_new_file(one: Path, own: Path) -> bool:
