@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 import gridlink
 from gridlink.cluster.store import etcd_store
+from gridlink.launch import locks
 from gridlink.plan import codec
 from gridlink.wire.folder import FORMAT
 from tests.harness import Run, cli, wait_until
@@ -100,6 +101,16 @@ def test_the_live_brokers_of_an_earlier_release_are_left_to_it(story):
     finally:
         run.kill_broker(*run.broker_processes())
     assert len(run.up().status().brokers) == len(cards)
+
+
+def test_so_are_those_that_are_still_starting_or_run_on_another_host(story):
+    """All that shows of such a broker is its lock."""
+    (run := story(TEXT)).down()
+    run.folder.write_manifest(replace(run.folder.manifest(), format=4))
+    with locks.claim(run.folder, "b0"):
+        for command in ["rewind"], ["up", run.file], ["down"]:
+            assert "of another release" in cli(*command, "--dir", run.dir).stderr
+    assert run.folder.manifest().format == 4
 
 
 def test_an_array_of_a_large_plan_reads_as_format_2_wrote_it():

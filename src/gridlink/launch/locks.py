@@ -25,7 +25,7 @@ from gridlink.launch import folder_name
 from gridlink.util.file_errors import outwaiting
 from gridlink.util.mounts import mounts_of
 from gridlink.util.own_files import ONLY_OWNER_WRITES
-from gridlink.wire.folder import RunFolder, local_address
+from gridlink.wire.folder import FORMAT, RunFolder, local_address
 from gridlink.wire.messages import PROTOCOL
 from gridlink.wire.sockets import is_listening
 
@@ -67,12 +67,20 @@ def turn_within_job(folder: RunFolder) -> Iterator[int]:
 @outwaiting
 def _refuse_other_release(folder: RunFolder) -> None:
     """Its brokers could be ended, but not told to save their steps."""
-    for card in folder.cards_on(socket.gethostname()):
-        if card.protocol != PROTOCOL and _listener(folder, card.name) == card.pid:
-            raise ConfigError(
-                f"The brokers that run in {folder.path} are of another release. Stop them with "
-                "that release's `gridlink down`, which saves their steps."
-            )
+    cards = (card for card in folder.cards_on(socket.gethostname()) if card.protocol != PROTOCOL)
+    listens = any(_listener(folder, card.name) == card.pid for card in cards)
+    if listens or (_is_of_an_earlier_release(folder) and running(folder)):
+        raise ConfigError(
+            f"The brokers that run in {folder.path} are of another release. Stop them with "
+            "that release's `gridlink down`, which saves their steps."
+        )
+
+
+def _is_of_an_earlier_release(folder: RunFolder) -> bool:
+    """This one raises the format before it starts a broker, unless it may have to stay at 3."""
+    with suppress(ConfigError):
+        return folder.manifest().format not in (3, FORMAT)
+    return False
 
 
 @contextmanager
