@@ -22,5 +22,5 @@ once both voters that stay have the new seating on disk. So one that would stay 
 does. It follows the other that stays, the coordinator, or `recover`.
 
 Its cost is a wait after two faults at once: one voter has a disk from before a move, and the other that stayed is away. Its log says so.
-Two leftover voters are a quorum, and to them a restored third is only an old disk.
+Two leftover voters are a quorum: see [voters/21](voters-21-two-leftover-voters-undid-a-restore.md).
 The same test covers it, with `test_a_voter_that_never_heard_of_a_move_can_be_recovered_from`.

@@ -110,6 +110,25 @@ def test_an_earlier_seating_is_not_taken_on_hearsay():
     assert hearsay.own.seating == later
 
 
+@pytest.mark.parametrize(
+    ("voted_since", "old_disks", "decided", "restored"),
+    [
+        pytest.param(1, 3, FIRST, ["m0", "m1", "m2"], id="a restore was outvoted"),
+        pytest.param(1, 3, Seating(), [], id="the restore stands"),
+        pytest.param(1, 2, FIRST, [], id="one missed the move and one has an old disk"),
+        pytest.param(0, 3, FIRST, [], id="the move is under way"),
+    ],
+)
+def test_only_three_earlier_voters_prove_a_restore(voted_since, old_disks, decided, restored):
+    me = Attendee(FIRST.voters[1], OURS, True)
+    hearsay = Hearsay(FIRST if voted_since else Seating(), "here", voted_since)
+    for index in [*range(3)] * 2:
+        sender = seed(index, has_records=index < old_disks)
+        hearsay.hear([Rumour(Seating(), OURS, ""), Rumour(FIRST, OURS, "")], sender, me, 0)
+    hearsay.obey(decided, votes=False)
+    assert hearsay.restored == restored
+
+
 def life_of(folder, started):
     """The others' addresses are not known, so that no member runs."""
     card = BrokerInfo(name="x", life=1, address="x:1", machine="x", started=started, identity=OURS)

@@ -89,33 +89,66 @@ def test_voters_may_be_listed_as_seeds_in_other_places_than_their_seats(seeded):
         read(air, 0, 10)
 
 
-@pytest.mark.parametrize("is_alone", [False, True], ids=["all at once", "one at first"])
-def test_a_voter_of_an_undone_job_does_not_undo_the_restore(start_run, is_alone):
+def restored(start_run, drained):
+    """The seeds' folders go back to before a job in which those gave their seats away."""
     run = start_run(pair(ocean={"checkpoint_every": 10}, max_behind=8), up=False)
     disks = [run.path / f"disk{index}" for index in range(3)]
-    for machines, t in (3, 0), (4, 10):
+    for machines, t in (3, 0), (3 + len(drained), 10):
         job = Brokers(run, machines)
         job.folder = RunFolder(disks[2])
-        if t:
-            voters(disks[2]), admin.drain(job.folder, "m0"), voters(disks[2], without=["m0"])
+        for name in drained if t else ():
+            voters(disks[2]), admin.drain(job.folder, name), voters(disks[2], without=[name])
         with job.join("ocean", 2) as ocean:
             put(ocean, t), ocean.checkpoint(t + 10)
         job.stop()
         for disk in () if t else disks:
             shutil.make_archive(disk, "tar", disk)
+    restore(disks)
+    return job
+
+
+def restore(disks):
     for disk in disks:
         shutil.rmtree(disk)
-        shutil.unpack_archive(backup := disk.with_suffix(".tar"), disk)
-        backup.unlink()
-    seeds = free_seeds()
-    brokers = {index: start(run, seeds, index) for index in ((3, 2) if is_alone else (3, 0, 1, 2))}
+        shutil.unpack_archive(disk.with_suffix(".tar"), disk)
+
+
+def restart_of(job):
+    with job.join("ocean", 2) as ocean:
+        return ocean.restart_time, ocean.next_time("out")
+
+
+@pytest.mark.parametrize("is_alone", [False, True], ids=["all at once", "one at first"])
+def test_a_voter_of_an_undone_job_does_not_undo_the_restore(start_run, is_alone):
+    job, seeds = restored(start_run, ["m0"]), free_seeds()
+    order = (3, 2) if is_alone else (3, 0, 1, 2)
+    brokers = {index: start(job.run, seeds, index) for index in order}
     wait_until(lambda: job.folder.card("m2").pid == brokers[2].pid)
     if is_alone:
         wait_until(lambda: re.search("as after a restore|resuming from disk", brokers[2].output))
-        start(run, seeds, 0), start(run, seeds, 1)
-    assert voters(disks[2]) == {"m0", "m1", "m2"}
-    with job.join("ocean", 2) as ocean:
-        assert (ocean.restart_time, ocean.next_time("out")) == (10, 10)
+        start(job.run, seeds, 0), start(job.run, seeds, 1)
+    assert voters(job.folder.path) == {"m0", "m1", "m2"}
+    assert restart_of(job) == (10, 10)
+
+
+def outvoted(job, seeds):
+    """Two voters of the undone job, and the restored one that they have taken for an old disk."""
+    brokers = [start(job.run, seeds, index) for index in (2, 3, 4)]
+    wait_until(lambda: job.folder.card("m2").pid == brokers[0].pid)
+    assert voters(job.folder.path) == {"m2", "m3", "m4"}
+    return brokers
+
+
+def test_two_voters_of_an_undone_job_leave_once_the_restore_is_plain(start_run):
+    job, seeds = restored(start_run, ["m0", "m1"]), free_seeds()
+    brokers = outvoted(job, seeds)
+    brokers += [start(job.run, seeds, index) for index in (0, 1)]
+    for leftover in brokers[1:3]:
+        assert leftover.wait() == 1 and "restored from a backup" in leftover.output
+    for broker in brokers[0], *brokers[3:]:
+        broker.kill()
+    restore(job.run.path / f"disk{index}" for index in range(3))
+    assert restart_of(Brokers(job.run, 3)) == (10, 10)
 
 
 def from_the_release(story, start_run, tmp_path):

@@ -54,6 +54,13 @@ class SeatGossip:
         seat, me = self._seat, self._seat.attendee(self._identity())
         seat.outlive_rivals()
         self._review()
+        if restored := seat.hearsay.restored:
+            return (
+                f"the folders of {', '.join(restored)} were restored from a backup, but "
+                f"{seat.hearsay.own.origin} is of a later job, from which the run has gone on. "
+                "Stop all the brokers. To go back to the backup, restore it again, and empty the "
+                "folders that it lacks. To go on from the later job, just start them again."
+            )
         self._has_been_led |= is_led and bool(me.identity.run)
         seeds = self._seeds if me.voter.seed is None else self._seeds | {me.voter.seed: me}
         are_empty = sum(not seed.identity.lineage for seed in seeds.values()) == SEEDS

@@ -6,14 +6,19 @@ always used for addresses, but a voter with records yields to it only for want o
 
 One whose seat would stay never does. A newcomer votes only once both that stay have the new seating
 on disk. So either it has no vote to offer, or this disk has been restored from before the move.
+
+So, too, only one voter of a seating can have missed its end, and one more may have an old disk. If
+all three still have it, the run has been restored, and a later seating is of a job that was undone.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from gridlink.wire.identity import Identity
 from gridlink.wire.seating import Attendee, Rumour, Seating, Voter
+from gridlink.wire.status import SEEDS
 
 PATIENCE = 20.0
 """Seconds in which two voters' members get a quorum, though they first wait for the third."""
@@ -21,7 +26,8 @@ _MOST_RUMOURS = 4
 
 
 class Hearsay:
-    def __init__(self, stored: Seating, origin: str) -> None:
+    def __init__(self, stored: Seating, origin: str, voted_since: int = 0) -> None:
+        """If the broker starts with a member's disk, `voted_since` is the start of its tenure."""
         self.own = Rumour(stored, Identity(stored.run), origin)
         """The seating that it goes by, and whose word that is."""
         self.firm = stored
@@ -33,6 +39,16 @@ class Hearsay:
         self._heard_at: dict[str, float] = {}
         self._disproved: set[str] = set()
         self._is_decided = False
+        self._voted_since = voted_since
+        self._behind: dict[str, dict[str, str]] = defaultdict(dict)
+        """By key, the disks and names of the voters that came with a seating from before that."""
+
+    @property
+    def restored(self) -> list[str]:
+        """The three voters of a backup, if this one has helped to go on from a later job."""
+        has_gone_on = self._is_decided and self.own.seating.number >= self._voted_since
+        whole = (voters for voters in self._behind.values() if len(voters) >= SEEDS)
+        return sorted(next(whole, {}).values()) if has_gone_on else []
 
     def rumours(self, run: Identity) -> list[Rumour]:
         """To pass on, its own first. A disk of a run vouches for them as that run's."""
@@ -46,6 +62,8 @@ class Hearsay:
 
     def hear(self, rumours: list[Rumour], sender: Attendee, me: Attendee, now: float) -> None:
         ours = [each for each in rumours if _is_kin(me.identity, each.run)]
+        if ours and sender.has_records and rumours[0].seating.number < self._voted_since:
+            self._behind[rumours[0].seating.key][sender.voter.disk] = sender.voter.name
         for rumour in ours:
             if rumour.seating.order > self.own.seating.order:
                 self._later.setdefault(rumour.seating.key, rumour)
