@@ -2,11 +2,12 @@
 
 import random
 import signal
+from functools import partial
 
 import pytest
 
 import gridlink
-from tests.harness import cli
+from tests.harness import cli, wait_until
 from tests.runs.mishaps import cut_power
 from tests.runs.stories import INDEX, check, model, put, table
 
@@ -87,3 +88,37 @@ def test_an_interrupted_get_is_made_again_whole(story, delivery):
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, before)
+
+
+def test_next_time_after_a_power_cut_is_a_read_that_every_part_still_has(story):
+    """The reader's shard was saved during a get, and its first part has gone on since."""
+    text = "".join(model(name, puts=True, checkpoint_every=50) for name in PARTS) + model("air")
+    text += "[components.air.inputs.all]\nmax_behind = 1\n"
+    text += "".join(f'merge.{name} = {{ from = "{name}.out" }}\n' for name in PARTS[:2])
+    run = story(text, brokers=4)
+
+    def join():
+        homes = zip((*PARTS, "air"), ("b0", "b1", "b3", "b3"), strict=True)
+        return [run.link(name, broker=home) for name, home in homes]
+
+    def take_the_sea_s_part(t):
+        with pytest.raises(gridlink.Timeout):
+            air.get("all", t, timeout=0.1)
+        return air._inputs["all"].parts["sea"].cursor.next == t + 10
+
+    sea, ice, neighbour, air = links = join()
+    put(sea, 0)
+    for t in (0, 10, 20, 30):
+        wait_until(partial(take_the_sea_s_part, t))
+        put(sea, t + 10)  # It waits until the reads before `t` are released.
+        if t == 20:
+            neighbour.checkpoint(50)
+        if t < 30:
+            put(ice, t), check(air.get("all", t), t)
+    sea.checkpoint(50)
+    cut_power(run, links)
+    run.up()
+    _, ice, _, air = join()
+    assert air.next_time("all") == 30
+    put(ice, *range(ice.next_time("out"), 40, 10))
+    check(air.get("all", 30), 30)

@@ -11,8 +11,8 @@ from tests.simulator.scripting import AIR, OCEAN
 from tests.simulator.world import World
 
 
-def play(script, durability, delivery):
-    air = component(1, "ocean", produces=False, max_behind=4, delivery=delivery)
+def play(script, durability, delivery, **keys):
+    air = component(1, "ocean", produces=False, max_behind=4, delivery=delivery, **keys)
     run = RunSpec(components={"ocean": component(1), "air": air}, durability=durability)
     World(Scenario(run, {OCEAN: "b1", AIR: "b2"}, traces=True), 0, model=Puppet).play(script)
 
@@ -41,3 +41,23 @@ def test_a_first_get_cannot_skip_the_read_that_the_last_life_died_waiting_for(
         assert result(air.get(read, read + 1)) == [read, read + 1]
 
     play(script, durability, delivery)
+
+
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+@pytest.mark.parametrize("checkpoints", [False, True])
+def test_nor_one_that_a_rank_had_not_asked_for_when_its_machine_was_lost(durability, checkpoints):
+    def script(world):
+        ocean, air = joined(world, OCEAN), joined(world, AIR)
+        result(ocean.put(0, 1, 2, 3)), result(air.get(0, 1, 2))
+        if checkpoints:
+            result(air.begin(lambda _: air._checkpoint(3)))
+        result(ocean.put(4))
+        sleep(2)
+        world.brokers["b2"].kill(), air.kill()
+        sleep(5)
+        air = joined(world, AIR)
+        with pytest.raises(UsageError, match="would skip the read at t=3"):
+            result(air.get(4))
+        assert result(air.get(3, 4)) == [3, 4]
+
+    play(script, durability, "auto", **{"checkpoint_every": 3} if checkpoints else {})

@@ -112,7 +112,8 @@ class ReadCursor:
 
     def can_repeat(self, time: int) -> bool:
         """Whether that is the last read of an earlier life, and is still kept."""
-        return self.next is None and self._kept <= time == self._unread - self._every
+        is_last = self.next is None and self._kept <= time == self._unread - self._every
+        return is_last and not (self._may_have_gaps and time < self._oldest(inf))
 
     def check_next(self, time: int) -> None:
         if self.next not in (None, time):
