@@ -55,7 +55,7 @@ At first a copy whose move never came was kept for a minute. The simulator calle
 | Slow | How it is found |
 | --- | --- |
 | Network or processor | A put takes over 0.1 s. Both of its holders then exchange filler with other brokers, and one repeatedly reaches under a fifth of the others' speed |
-| Disk | A write is 2 s later than 10 MB/s would make it. One that is 10 s later than 1 MB/s counts as a failed disk |
+| Disk | A write is 2 s later than 10 MB/s would make it. One that is 10 s later than 1 MB/s counts as a failed disk. One that is 0.2 s late has the disk [compared with others](bugs/reads31-06-a-slow-far-disk-slows-every-get.md) |
 
 At most a quarter of the machines are named, so nothing moves when all are slow. A machine is tried again after 15 s,
 and twice as long after each relapse. On six network namespaces of one host, a far holder whose link fell from 800 to

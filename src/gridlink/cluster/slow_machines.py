@@ -11,6 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import chain, islice
 
+from gridlink.cluster.disk_comparison import SLOW_SYNC, DiskComparison
 from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire import messages as m
@@ -93,6 +94,7 @@ class SlowMachines:
         """The tick at which each slow machine was last found to be so."""
         self._disk_tests: dict[Broker, int] = {}
         """The tick at which each slow disk was asked to show that it has recovered."""
+        self._disks = DiskComparison(brokers, self._disk_judged)
 
     def receive(
         self, broker: Broker, news: m.Lagging | m.DiskLagging | m.TestDiskReply | m.TestSpeedReply
@@ -104,7 +106,7 @@ class SlowMachines:
         elif isinstance(news, m.DiskLagging):
             self._disk_lags(broker, news.seconds)
         elif isinstance(news, m.TestDiskReply):
-            self._disk_tested(broker)
+            self._disk_tested(broker, news.seconds)
         else:
             self._tested(broker, news)
 
@@ -117,7 +119,7 @@ class SlowMachines:
                 self._advance(inquiry)
 
     def _disk_lags(self, broker: Broker, seconds: float) -> None:
-        """A disk is named with no test. Where most lag, as on one file server, none is."""
+        """A very late disk is named with no test, unless most lag, as on one file server."""
         name, ticks = broker.holder.name, self._brokers.ticks
         self._late_disks.pop(name, None)
         self._late_disks[name] = ticks
@@ -127,23 +129,40 @@ class SlowMachines:
             self._judged[name] = ticks
         elif self._is_late(seconds) and self._few(len(self._late_disks) - 1):
             self._name(broker, "disk")
+        elif name not in self._brokers.slow:
+            self._disks.suspect(broker, seconds)
 
     def _is_late(self, seconds: float) -> bool:
         return seconds >= min(_DISK_LAG, self._view.spec.lost / 4)
 
-    def _disk_tested(self, broker: Broker) -> None:
+    def _disk_tested(self, broker: Broker, seconds: float | None) -> None:
         """A disk that its shards have left is idle, so its silence shows nothing."""
         name, brokers = broker.holder.name, self._brokers
         asked_at = self._disk_tests.pop(broker, None)
-        if asked_at is None or brokers.slow.get(name) != "disk":
+        if asked_at is None:
+            return self._disks.tested(broker, seconds)
+        if brokers.slow.get(name) != "disk":
             return
         if self._is_late((brokers.ticks - asked_at) * TICK):
+            self._disk_judged(broker, is_slow=True)
+        elif seconds is not None and seconds >= SLOW_SYNC:
+            self._disks.suspect(broker, seconds)
+        else:
+            self._clear(broker)
+
+    def _disk_judged(self, broker: Broker, is_slow: bool) -> None:
+        name, brokers = broker.holder.name, self._brokers
+        if brokers.slow.get(name) != "disk":
+            if is_slow:
+                self._name(broker, "disk")
+        elif is_slow:
             self._judged[name] = brokers.ticks
             brokers.set_slow(name, "disk")
         else:
             self._clear(broker)
 
     def tick(self) -> None:
+        self._disks.tick()
         inquiry = self._inquiry
         if inquiry is None:
             self._next()

@@ -21,7 +21,8 @@ class DiskTester:
         busy, self._orders[order.shard] = bool(self._orders), order
         if not busy:
             write = partial(self._write, order.size)
-            self._context.env.work("disk", write, self._answer, self._answer)
+            answer = partial(self._answer, self._context.env.now())
+            self._context.env.work("disk", write, answer, answer)
 
     def _write(self, size: int) -> None:
         if self._disk:
@@ -30,7 +31,8 @@ class DiskTester:
             finally:
                 self._disk.remove(_NO_SHARD, [0])
 
-    def _answer(self, _: object) -> None:
+    def _answer(self, began: float, error: Exception | None) -> None:
+        seconds = None if error else self._context.env.now() - began
         orders, self._orders = self._orders, {}
         for order in orders.values():
-            self._context.tell(m.TestDiskReply(order.shard, order.epoch, self._health()))
+            self._context.tell(m.TestDiskReply(order.shard, order.epoch, self._health(), seconds))

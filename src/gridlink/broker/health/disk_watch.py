@@ -4,22 +4,27 @@ It times each write as a whole, and each small step of every read and write. So 
 take long, but may not stand still.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from gridlink.broker.context import Context
 from gridlink.broker.disk import SLOWEST, Disk
 from gridlink.broker.storage.shard_store import ShardStore
+from gridlink.cluster.disk_comparison import SLOW_SYNC
 from gridlink.wire import messages as m
 
 _SLOW = 10e6
 """Bytes a second, below which a disk is slow."""
-_TELL_EVERY = 0.5
+_TELL_EVERY, _TELL_SELDOM = 0.5, 5.0
+"""The second is for a lag that is shorter than the first."""
 _STUCK = 10.0
 
 
 class DiskWatch:
-    def __init__(self, context: Context, disk: Disk) -> None:
-        self._context, self._disk = context, disk
+    def __init__(
+        self, context: Context, disk: Disk, marks: Callable[[], Iterable[float]] = tuple
+    ) -> None:
+        """`marks` gives the time at which each write of a mark that is under way began."""
+        self._context, self._disk, self._marks = context, disk, marks
         self._told_at = self._woke_at = context.env.now()
         self.error = ""
 
@@ -31,12 +36,14 @@ class DiskWatch:
         context, self.error = self._context, ""
         spans = [store.writing for store in stores if store.writing]
         spans += [(max(began, self._woke_at), size) for began, size in self._disk.steps()]
-        spans += [(max(began, self._woke_at), 0) for began in context.env.lines.writes()]
+        small = *context.env.lines.writes(), *self._marks()
+        spans += [(max(began, self._woke_at), 0) for began in small]
         if not spans:
             return
         now = context.env.now()
         lag = max(now - began - size / _SLOW for began, size in spans)
-        if lag > _TELL_EVERY and now - self._told_at >= _TELL_EVERY:
+        pause = _TELL_EVERY if lag > _TELL_EVERY else _TELL_SELDOM
+        if lag > SLOW_SYNC and now - self._told_at >= pause:
             self._told_at = now
             context.tell(m.DiskLagging(lag))
         limit = min(_STUCK, context.view.spec.lost / 2)

@@ -88,7 +88,9 @@ class AckMark:
     def __init__(self, env: Env, marks: Marks, shard: str) -> None:
         self._env, self._marks, self._shard = env, marks, shard
         self.latest = Mark(0, 0, 0, 0)
-        self._busy = self._due = self._sync = self._failed = False
+        self.began: float | None = None
+        """When the write that is under way did."""
+        self._due = self._sync = self._failed = False
         self._sync_timer = Timer(env, self._sync_now)
         self._after_this: list[Callable[[], object]] = []
         self._after_next: list[Callable[[], object]] = []
@@ -110,9 +112,9 @@ class AckMark:
         self._write()
 
     def _write(self) -> None:
-        if self._due and not self._busy:
+        if self._due and self.began is None:
             mark, sync = self.latest, self._sync
-            self._busy, self._due, self._sync = True, False, False
+            self.began, self._due, self._sync = self._env.now(), False, False
             self._after_this, self._after_next = self._after_next, []
             self._env.work(
                 "disk", lambda: self._marks.write(self._shard, mark, sync), self._done, self._done
@@ -121,7 +123,7 @@ class AckMark:
     def _done(self, error: Exception | None) -> None:
         if error and not self._failed:
             log.warning("cannot note how far %s's steps are saved: %s", self._shard, error)
-        self._busy, self._failed = False, error is not None
+        self.began, self._failed = None, error is not None
         for then in () if error else self._after_this:
             then()
         self._write()
