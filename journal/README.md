@@ -112,6 +112,7 @@ describes today's system.
 - [A setting is obeyed or refused](ignored-settings.md)
 - [Coupling without code](coupling-without-code.md)
 - [Reads between puts](between-puts.md)
+- [Checkpoints without a rank that has left](ranks-that-leave.md)
 - [Cuts: rewinding, branching and editing](cuts.md)
 - [Resuming on another decomposition](redecomposing.md)
 - [What an edit may do](what-an-edit-may-do.md)

@@ -65,6 +65,18 @@ CASES = [
     flaw("together", "join_after_rollback", TWO_VERSIONS),
     flaw("together", "own_checkpoint", "restart file"),
     flaw("together", "stale_cut", "restart file"),
+    # Readers that leave
+    Case("leaving", "leaving", "REWINDS=2"),
+    Case("leaving", "leaving_lagged", "LAG=1 REWINDS=1"),
+    Case("leaving", "leaving_with_skips", "SKIPS=true STEPS=3 REWINDS=1"),
+    Case("leaving", "one_rank_leaves", "STAYS=true STEPS=6 REWINDS=1"),
+    flaw("leaving", "cuts_strand", "is forgotten"),
+    flaw("leaving", "barred_cuts_return", "is forgotten"),
+    flaw("leaving", "any_earlier_time", "at the cut"),
+    flaw("leaving", "waits_for_the_closed", STUCK, "STAYS=true REWINDS=0"),
+    flaw("leaving", "leaves_before_its_reads", "at the cut", "SKIPS=true LEAD=5"),
+    flaw("leaving", "one_restart_time", "restart file"),
+    flaw("leaving", "left_for_good", "at the cut"),
     Case("changeover", "changeover", "HALF_PLANNED=false"),
     Case("changeover", "half_planned", "HALF_PLANNED=true"),
     # Losing both holders

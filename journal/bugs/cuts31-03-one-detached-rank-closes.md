@@ -1,17 +1,23 @@
-# A run fails if one rank of a reader with checkpoints detaches and exits
+# A run failed if one rank of a reader with checkpoints detached and exited
 
 `cuts31/03`
 
 **Found by** an independent tester (a model) of the fixes to cuts, detaches and guests.
 
-**How it shows.** The other ranks read on, and they and their producers get `PeerLost`, which names the rank and the
-checkpoint. Nothing is lost. 0.6.0 has this too.
+**How it showed.** The other ranks read on, and they and their producers got `PeerLost`, which named the rank and the
+checkpoint. Nothing was lost. 0.6.0 has this too.
 
-**Cause.** A checkpoint is complete only once every rank has taken it, and reads are kept until then.
+**Cause.** A checkpoint was complete only once every rank had taken it, and reads are kept until then.
 
-**Open.** No fix was built. If checkpoints did without that rank, a restart would give it a `restart_time` for which it has
-no restart file, so ranks would need restart times of their own. The rank must stay for its checkpoints until all have
-detached.
+**Fix.** The checkpoints of a component with no outputs do without a rank that has detached and closed. That rank keeps its
+last one as its own `restart_time`. [Ranks that leave](../ranks-that-leave.md) has the design, and `protocol/leaving.m` the model.
 
-**Test.** `tests/known_issues/test_ranks_that_detach_alone.py`, an expected failure.
-The simulator hangs at `--leaving --harsh` seeds 194, 212, 215 and 259, probably for this reason. They were not traced.
+**Cost.** One more sync at such a rank's close. If it closed with reads after its last checkpoint, a restart finds those
+reads gone, and gets `StepReleased`. `gridlink run` goes on without a rank that it started by itself, but under `mpirun` that
+error ends the job.
+
+**Test.** tests/runs/test_ranks_that_detach_alone.py, whose first test was an expected failure, and the seeds 194, 212, 215 and
+259 in tests/simulator/test_leaving.py.
+
+**Wrong guess.** Those seeds hung for a second reason too. The simulated rank did not close when its plan said so, but waited for its
+peers with its link open, and took no checkpoints. Nothing can tell that from a slow rank. It now closes.

@@ -20,3 +20,9 @@ back to 4, with the reader, until 8 is a cut. Those times are then struck from t
 **What failed.** The simulator's workload had been changed to keep all ranks until the last detach, which hid this. It is put
 back. The first form of the fix refused to go back to the beginning when the only cuts so far were barred.
 A test in `tests/runs/test_nothing_after_the_cut_is_final.py` expected the bug, for a reader of one rank. It now has both cases.
+
+**What the model found later.** The fix had landed without one. `protocol/leaving.m` fails under the rule before it
+(`cuts_strand`), and showed that the fix barred too little (`any_earlier_time`). A time *before* the reader's last checkpoint was
+a cut even if the reader had left that checkpoint out, or its record had dropped it and a rewind had made the time a cut again. Going
+there brought the reader back, at a `restart_time` before the cut. Such a time is now no cut. Two more tests in that file show
+these cases, and both were seen to fail without the change.

@@ -6,4 +6,3 @@ The [known issues](../../README.md#known-issues) list every open bug. What a fix
 | Name | Found by | How it shows | Cause | Tried |
 | --- | --- | --- | --- | --- |
 | `known/26`, `known/31` | Runs of 0.4.0 on about 1,000 machines | A dense schedule gave no first frames, and brokers outlived SIGTERM | Not known. [Two candidates](../dense-set-up.md) for the first are fixed | Neither showed on one host, with up to 400 brokers. `tests/runs/test_sigterm_to_every_broker.py` passes with 16 brokers. No test shows either bug |
-| Simulator seed 47000153, `--harsh --between` | Fresh seeds, run by a developer (a model) | The referee says that a read at a cut was skipped after the rewind | Probably the referee's. By the trace, the read was made before the rewind, of two puts that the cut keeps | Nothing. It has no expected failure |

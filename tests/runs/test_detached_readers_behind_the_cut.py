@@ -56,6 +56,26 @@ def test_one_that_had_read_past_its_checkpoint_joins_and_is_still_detached(story
         read(log, 10)
 
 
+def test_a_time_whose_checkpoint_it_has_forgotten_is_no_cut_again(story):
+    run = story("storage.keep_checkpoints = 2\n" + logged(1))
+    with run.link("ocean") as ocean, run.link("log") as log:
+        for t in 0, 10, 20:
+            put(ocean, t), ocean.checkpoint(t + 10)
+        read(log, 0), log.checkpoint(10), read(log, 10), log.detach()
+        log.checkpoint(20), log.checkpoint(30)
+    run.down()
+    cli("rewind", "--dir", run.dir, "--to", "20")
+    assert gridlink.RunHandle(run.up().dir).cuts() == [20]
+
+
+def test_a_time_whose_checkpoint_it_left_out_is_no_cut(story):
+    run = story("storage.keep_checkpoints = 3\n" + logged(1))
+    with run.link("ocean") as ocean, run.link("log") as log:
+        put(ocean, 0), ocean.checkpoint(10), put(ocean, 10)
+        read(log, 0, 10), log.detach(), log.checkpoint(20)
+    assert gridlink.RunHandle(run.dir).cuts() == []
+
+
 def test_one_that_is_past_the_cut_still_needs_a_rewind(story):
     run = story(logged(1))
     with run.link("ocean") as ocean, run.link("log") as log:
@@ -71,9 +91,9 @@ def leave_past_the_checkpoint(run):
     fast, slow = run.link("log", rank=0, cells=SOUTH), run.link("log", rank=1, cells=NORTH)
     slow.detach(), slow.checkpoint(10), slow.close()
     for t in 0, 10, 20:
-        put(ocean, t), read(fast, t, cells=SOUTH), fast.checkpoint(t + 10)
+        put(ocean, t), read(fast, t, cells=SOUTH)
         if t < 20:
-            ocean.checkpoint(t + 10)
+            ocean.checkpoint(t + 10), fast.checkpoint(t + 10)
     fast.detach(), fast.close()
     return ocean
 

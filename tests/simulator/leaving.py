@@ -47,12 +47,15 @@ class _Referee(Historian):
     def joined(self, rank, generation, restart_time, before):
         models = [*self._ranks("ocean"), *self._ranks("air")]
         cuts = {0}.union(set.intersection(*(self._marks[other] for other in models)))
-        if not self.have_asked >= self.plans.keys():
-            super().joined(rank, generation, restart_time, before)
-        own = {0}.union(set.intersection(*(self._marks[other] for other in self.plans)))
-        if rank in self.plans and restart_time not in own:
+        lacking = {other for other in self.plans if restart_time not in {0, *self._marks[other]}}
+        staying = lacking - (self._closing & self.have_asked)
+        takes_checkpoints = self.specs["archive"].checkpoint_every
+        if takes_checkpoints and staying and not self.have_asked >= self.plans.keys():
+            raise Breach("checkpoint", f"{rank} restarts at {restart_time}, which {staying} lack")
+        if rank in lacking or (rank in self.plans and staying):
             raise Breach("checkpoint", f"{rank} restarts at {restart_time}, which it has not saved")
-        is_left_behind = rank in self.plans and restart_time <= max(cuts)
+        has_left = self.have_asked >= self.plans.keys() or rank in self._closing & self.have_asked
+        is_left_behind = rank in self.plans and has_left and restart_time <= max(cuts)
         if restart_time not in cuts and not is_left_behind:
             raise Breach("checkpoint", f"{rank} restarts at {restart_time}, which is no cut")
 
@@ -108,6 +111,11 @@ class _World(Supervised):
     def __init__(self, scenario, seed, trace):
         super().__init__(scenario, seed, trace)
         self._model, self.referee = _Model, _Referee(scenario, self.referee._copies, self.random)
+
+    def await_close(self, rank):
+        """The archive's ranks close one by one."""
+        if rank.key not in self.referee.plans:
+            super().await_close(rank)
 
     def finish(self, seconds=200):
         if GUEST not in self.ranks:  # It starts after the first fault, and the run ended before.

@@ -18,7 +18,7 @@ def test_reads_between_puts_break_no_promise(seed):
     between.simulate(seed)
 
 
-@pytest.mark.parametrize("seed", [7500227, 7500478, 7500544, 7700091])
+@pytest.mark.parametrize("seed", [7500227, 7500478, 7500544, 7700091, 47000153])
 def test_a_reader_between_puts_restarts_where_it_should(seed):
     between.simulate(seed, harsh=True)
 

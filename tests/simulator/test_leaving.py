@@ -26,5 +26,10 @@ def test_a_missing_rule_would_be_noticed(rule, monkeypatch):
             leaving.simulate(seed)
 
 
+@pytest.mark.parametrize("seed", [194, 212, 215, 259])
+def test_checkpoints_go_on_without_a_rank_that_has_detached_and_closed(seed):
+    leaving.simulate(seed, harsh=True)
+
+
 def test_a_rank_that_read_past_its_components_checkpoint_reads_again():
     leaving.simulate(153, harsh=True)

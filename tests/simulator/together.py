@@ -89,10 +89,13 @@ class Historian(Referee):
                 return self.made[reader].add((frame.time, history_of(last, rewinds)))
         raise Breach("wrong", f"{reader} at {frame.time} got {values}, not of history {rewinds}")
 
+    def history_of_get(self, reader, time, rewinds):
+        return history_of(time - self.readers[reader].input.lag, rewinds)
+
     def require_every_read(self, until, rewinds):
         for reader, coupling in self.readers.items():
             for time in due_times(coupling.input.every, coupling.first, until):
-                if (time, history_of(time - coupling.input.lag, rewinds)) not in self.made[reader]:
+                if (time, self.history_of_get(reader, time, rewinds)) not in self.made[reader]:
                     raise Breach("skipped", f"{reader} never got {time} of history {rewinds}")
 
     def resumes_gets(self, reader, time):

@@ -284,7 +284,7 @@ def enter(
             name = callee(component, rank, session.life)
             address = poller.listen(session.bootstrap.local_host(), name, sender.receive)
         join = m.Join(socket.gethostname(), os.getpid(), address, rank_carryover is not None)
-        join.restart_time = session.restart_time
+        join.restart_time, join.has_left = session.restart_time, session.left_at is not None
         with signals.held:
             call = session.submit(join, m.Joined, rank_carryover or registered)
             joined = session.wait(call, patience=patience)

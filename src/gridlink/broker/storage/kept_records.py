@@ -34,11 +34,11 @@ States = Iterable[tuple[str, ShardState | None]]
 
 def taken_checkpoints(states: States, disks: Mapping[str, DiskState]) -> m.TakenCheckpoints:
     taken = [
-        (component, time, state.checkpoint_lives(component, time))
+        (component, time, lives)
         for shard, state in states
         if state and shard in disks
-        for component, members in state.members.items()
-        for time in {time for member in members.values() for time in member.incomplete}
+        for component in state.members
+        for time, lives in state.taken_checkpoints(component).items()
         if time <= disks[shard].checkpoints.get(component, 0)
     ]
     return m.TakenCheckpoints(taken)

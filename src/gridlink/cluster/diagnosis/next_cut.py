@@ -26,10 +26,16 @@ def awaited_ranks(
             )
         )
 
-    return [
-        (name, rank)
-        for name in names
-        if view.components[name].reached < cut
-        for rank in range(view.specs[name].ranks)
-        if lacks(name, reports.get((name, rank)))
-    ]
+    def awaited(name: str) -> list[int]:
+        """If only ranks that have left lack it, the others must go on until it does without."""
+        record, ranks = view.components[name], range(view.specs[name].ranks)
+        left = set(record.left_at)
+        for rank in {*record.detached_ranks, *record.detaching}:
+            if view.specs[name].may_lose_ranks and (r := reports.get((name, rank))) and r.closed:
+                left.add(rank)
+        late = [rank for rank in ranks if lacks(name, reports.get((name, rank)))]
+        staying = [rank for rank in ranks if late and rank not in left]
+        return [rank for rank in late if rank not in left] or staying or late
+
+    behind = (name for name in names if view.components[name].reached < cut)
+    return [(name, rank) for name in behind for rank in awaited(name)]

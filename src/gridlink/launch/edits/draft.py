@@ -218,6 +218,7 @@ class Edit:
             detached_ranks=self._stored_run.detached_ranks(name, spec.ranks),
             detaching=detaching,
             undone_by=undone_by,
+            left_at=old.left_at if same_ranks and spec.may_lose_ranks else {},
             has_left=old.has_left,
             ends_cuts=old.ends_cuts,
             timeless=old.timeless,

@@ -45,6 +45,10 @@ class RegisterRankReply(Reply):
     restarts: int = 0
     rewinds: tuple[int, ...] = ()
     job_end: int = 0
+    left_at: int | None = None
+    """The rank's last checkpoint, if its component's have gone on without it."""
+    detached: bool = False
+    """The rank has, for good, while others of its component read on."""
 
 
 class AttachGuest(Request):

@@ -1,0 +1,133 @@
+"""A reader's checkpoints go on without a rank that has detached and closed."""
+
+import pytest
+
+import gridlink
+from tests.harness import cli, wait_until
+from tests.launch.test_what_counts_as_finished import job, notes, write
+from tests.runs.stories import NORTH, SOUTH, model, put, read
+from tests.runs.test_edits import edit
+
+RECOVERIES = pytest.mark.parametrize("recover", ["alone", "together"])
+
+
+def logged(recover, ocean=None, **log):
+    return (
+        f'timeouts.lost = 6\nstorage = {{ recover = "{recover}", keep_checkpoints = 9 }}\n'
+        + model("ocean", puts=True, checkpoint_every=10, **ocean or {})
+        + model("log", 2, reads={"ocean": {}}, checkpoint_every=10, **log)
+    )
+
+
+def ranks(run, brokers=("b0", "b1")):
+    shares = enumerate(zip((SOUTH, NORTH), brokers, strict=True))
+    return [run.link("log", rank, cells=cells, broker=broker) for rank, (cells, broker) in shares]
+
+
+def steps(ocean, stays, start, end):
+    for t in range(start, end, 10):
+        put(ocean, t), read(stays, t, cells=SOUTH)
+        ocean.checkpoint(t + 10), stays.checkpoint(t + 10)
+
+
+def leave_at_10(run, brokers=("b0", "b1")):
+    """Both ranks read at 0, and the first goes on to 60. The run is then stopped."""
+    ocean, (stays, leaves) = run.link("ocean"), ranks(run, brokers)
+    steps(ocean, stays, 0, 10)
+    read(leaves, 0, cells=NORTH), leaves.detach(), leaves.checkpoint(10), leaves.close()
+    steps(ocean, stays, 10, 60)
+    ocean.close(), stays.close(), run.down()
+
+
+@RECOVERIES
+@pytest.mark.parametrize("brokers", [("b0", "b0"), ("b0", "b1")])
+def test_the_others_read_on_and_each_rank_restarts_where_it_can(story, recover, brokers):
+    leave_at_10(run := story(logged(recover)), brokers)
+    ocean, (stays, left) = run.up().link("ocean"), ranks(run, brokers)
+    assert (stays.restart_time, left.restart_time) == (60, 10)
+    steps(ocean, stays, 60, 120)
+    assert (stays.restart_time, left.restart_time) == (120, 10)
+
+
+def test_a_rank_that_closes_late_tells_of_its_shards_checkpoints(story):
+    run = story(logged("alone"))
+    ocean, (stays, leaves) = run.link("ocean"), ranks(run, ("b0", "b0"))
+    steps(ocean, stays, 0, 30)
+    leaves.detach(), leaves.close()
+    wait_until(lambda: stays.restart_time == 30)
+    assert gridlink.RunHandle(run.dir).cuts() == [10, 20, 30]
+
+
+def test_ranks_that_close_on_either_side_of_a_checkpoint_restart_at_one_time(story):
+    run = story(logged("alone"))
+    ocean, (stays, leaves) = run.link("ocean"), ranks(run)
+    leaves.detach(), leaves.close(), steps(ocean, stays, 0, 10), stays.close()
+    assert [each.restart_time for each in ranks(run)] == [0, 0]
+
+
+def test_a_rank_that_is_back_from_its_close_is_waited_for(story):
+    run = story(logged("alone"))
+    ocean, (stays, leaves) = run.link("ocean"), ranks(run)
+    leaves.detach(), leaves.close()
+    back = run.link("log", 1, cells=NORTH, broker="b1")
+    steps(ocean, stays, 0, 30)
+    assert stays.restart_time == 0
+    back.close()  # It need not say again that it has detached.
+    wait_until(lambda: stays.restart_time == 30)
+
+
+@pytest.mark.parametrize(("cut", "restarts"), [(30, [30, 10]), (10, [10, 10]), (0, [0, 0])])
+def test_a_rewind_brings_it_back_only_if_it_forgets_its_read(story, cut, restarts):
+    leave_at_10(run := story(logged("together")))
+    cli("rewind", "--dir", run.dir, "--to", str(cut))
+    ocean, (stays, left) = run.up().link("ocean"), ranks(run)
+    assert [stays.restart_time, left.restart_time] == restarts
+    steps(ocean, stays, cut, cut + 10)
+    assert stays.restart_time == (40 if cut == 30 else cut)
+    if cut:
+        with pytest.raises(gridlink.StepReleased):
+            read(left, cut, cells=NORTH)
+    else:
+        read(left, 0, cells=NORTH)
+
+
+def test_it_stays_behind_after_an_edit(story):
+    leave_at_10(run := story(text := logged("alone")))
+    ocean, (stays, left) = edit(run, text + model("other", reads={})).up().link("ocean"), ranks(run)
+    assert (stays.restart_time, left.restart_time) == (60, 10)
+    left.close(), steps(ocean, stays, 60, 120)
+    assert stays.restart_time == 120
+
+
+OCEAN = """
+with join() as link:
+    for t in link.times(10):
+        link.put("out", t, {"x": [float(t)]})
+        link.checkpoint(t + 10)
+"""
+LOG = """
+with join(2) as link:
+    assert not link.restart_time or os.path.exists(f"restart.{rank}.{link.restart_time}")
+    for t in link.times(10):
+        if rank and t == 20:
+            break
+        if not rank and t == 70 and once("crashed"):
+            os.kill(os.getpid(), signal.SIGKILL)
+        note(link.get("ocean", t).time)
+        if rank and t == 10:
+            link.detach()
+        once(f"restart.{rank}.{t + 10}"), link.checkpoint(t + 10)
+"""
+
+
+@RECOVERIES
+def test_a_chain_of_jobs_outlives_that_rank_and_a_crash(start_run, recover):
+    text = logged(recover, {"command": "python ocean.py"}, command="python log.py")
+    run = start_run("run.end = 90\n" + text, up=False)
+    write(run, ocean=OCEAN, log=LOG)
+    for status in 75, 75, 0:
+        command = job(run, "--for", "30")
+        assert command.wait() == status, command.output
+    assert (run.path / "crashed").exists()
+    assert sorted({*notes(run, "log")}) == [*range(0, 90, 10)]
+    assert notes(run, "log", 1) == [0, 10]
