@@ -1,10 +1,18 @@
 """A job of `--share` commands ends, even if no rank ever waits for what is missing."""
 
+import os
+import signal
+from contextlib import suppress
+
 import psutil
 import pytest
 
 from gridlink.client import admin
+from gridlink.launch import supervisor
+from gridlink.launch.crash_report import RunFailed
+from gridlink.launch.launcher import LocalLauncher
 from gridlink.launch.strays import is_alive
+from gridlink.launch.supervision import chain
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, wait_until
@@ -95,3 +103,27 @@ def test_a_whole_job_parts_the_futile_ones_around_it(shares):
     write(run, ocean="join().close()", extra="join().close()")
     for count, status in (4, 0), (3, 75), (3, 75), (4, 0), (3, 75):
         assert [machine.wait() for machine in start(count)] == [status] * count
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, "1 / 0"], ids=["signal", "crash"])
+def test_so_does_one_that_gets_on_and_is_then_broken_off(start_run, monkeypatch, ending):
+    ocean = model("ocean", puts=True, command="python ocean.py", checkpoint_every=10)
+    run = start_run(f'timeouts.lost = "5s"\n{ocean}', up=False)
+    last = (
+        ending if isinstance(ending, str) else f"os.kill({os.getpid()}, {ending}), until('never')"
+    )
+    steps = "link = join()\nlink.put('out', 0, {'x': [0.0]}), link.checkpoint(10)"
+    write(run, ocean=f"{steps}\nuntil('heard')\n{last}")
+    run.dir.mkdir(0o700)
+    launcher = LocalLauncher(run.spec, folder := RunFolder(run.dir))
+    monkeypatch.setattr(
+        launcher, "watch", lambda: launcher.reached and (run.path / "heard").touch()
+    )
+    for _ in range(2):
+        chain.count_job(folder, None, "")
+    with suppress(RunFailed):
+        assert supervisor.run(launcher, cwd=run.path, restarts=0) == 128 + ending
+    chain.count_job(folder, None, "")
+    chain.count_job(folder, None, "")
+    with pytest.raises(RunFailed, match="3 jobs in a row"):
+        chain.count_job(folder, None, "")

@@ -62,12 +62,10 @@ def require_progress(
 
 def count_job(folder: RunFolder, reached: int | None, lack: str) -> None:
     """The same, for a job that has `reached` this, if that is known."""
-    note, before, idle = folder.path / _NOTE, 0, 0
-    with suppress(OSError, ValueError):
-        before, idle = map(int, note.read_bytes().split())
+    before, idle = _noted(folder)
     reached = before if reached is None else reached
     idle = idle + 1 if reached == before else 0
-    write_whole(note, b"%d %d" % (reached, idle))
+    write_whole(folder.path / _NOTE, b"%d %d" % (reached, idle))
     if idle >= _IDLE_JOBS:
         raise RunFailed(f"The chain stops: {idle} jobs in a row have shown no progress. {lack}")
     if idle:
@@ -77,6 +75,22 @@ def count_job(folder: RunFolder, reached: int | None, lack: str) -> None:
 def count_whole_job(folder: RunFolder) -> None:
     """The jobs without progress before it and after it are not in a row."""
     (folder.path / _NOTE).unlink(missing_ok=True)
+
+
+def count_broken_job(folder: RunFolder, reached: int | None) -> None:
+    """The same, if one that has failed or had a signal has `reached` further."""
+    before, idle = _noted(folder)
+    if idle and reached not in (None, before):
+        with suppress(OSError):
+            count_whole_job(folder)
+
+
+def _noted(folder: RunFolder) -> tuple[int, int]:
+    """What the chain has reached, and how many jobs have since added nothing."""
+    with suppress(OSError, ValueError):
+        reached, idle = map(int, (folder.path / _NOTE).read_bytes().split())
+        return reached, idle
+    return 0, 0
 
 
 def _progress(run: RunSpec, status: Status) -> tuple[int, str]:
