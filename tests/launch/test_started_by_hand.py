@@ -1,5 +1,6 @@
 """`run` does not stop the brokers under a run file's reader that the user has started."""
 
+import time
 from itertools import count
 
 import pytest
@@ -113,3 +114,14 @@ def test_a_reader_of_an_earlier_job_is_not_awaited(start_run, end):
     air.get("ocean", 0), getattr(air, end)()
     command.result()
     assert "air has unread steps" in job(run).result()
+
+
+def test_a_suspension_of_the_job_is_no_stall_of_its_reader(start_run, monkeypatch):
+    run = start_run('timeouts = { lost = "15s", stalled = "20s" }\n' + pair({"command": "true"}))
+    with run.join("air", grid=Grid.rectilinear([0, 1], [0, 1])):
+        unlaunched = Unlaunched(run.spec, RunFolder(run.dir))
+        assert unlaunched.are_at_work()
+        monkeypatch.setattr(time, "monotonic", lambda now=time.monotonic: now() + 3600)
+        waits = unlaunched.are_at_work()
+        monkeypatch.undo()
+    assert waits

@@ -1,12 +1,12 @@
 """The saved steps that guests have yet to read when a job's work is done. A stop drops them."""
 
 import logging
-import time
 
 from gridlink.client import admin
 from gridlink.cluster.metadata import COMMON, ClusterMetadata
 from gridlink.errors import RunStopped, Timeout
 from gridlink.launch.supervision.survey import PATIENCE, Survey
+from gridlink.launch.supervision.waking_clock import WakingClock
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import Status
 
@@ -18,7 +18,7 @@ _REST = 0.2
 class LastReads:
     def __init__(self, folder: RunFolder, lost: float) -> None:
         self._folder, self._lost = folder, lost
-        self._survey = Survey(folder, lost)
+        self._survey, self._clock = Survey(folder, lost), WakingClock()
         self._unsaved: dict[tuple[str, str], int] = {}
         """By component and output, as at the first look. A producer by hand may put for ever."""
         self._unread: set[tuple[str, int, int]] = set()
@@ -26,7 +26,7 @@ class LastReads:
 
     def are_due(self) -> bool:
         """Until the guests have made them, or have made none for `timeouts.lost`."""
-        if (now := time.monotonic()) < self._next_look:
+        if (now := self._clock.now()) < self._next_look:
             return True
         try:
             unread = self._look()
@@ -47,7 +47,7 @@ class LastReads:
                 "The last reads of %s are dropped: it made none for %g s.", guests, self._lost
             )
             return False
-        self._next_look = time.monotonic() + max(_REST, time.monotonic() - now)
+        self._next_look = self._clock.now() + max(_REST, self._clock.now() - now)
         return True
 
     def _look(self) -> set[tuple[str, int, int]] | None:

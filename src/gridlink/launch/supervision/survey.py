@@ -1,11 +1,11 @@
 """A status that can be trusted to show who is still at work. One taken amid a failover cannot."""
 
-import time
 from collections.abc import Collection
 from math import inf
 
 from gridlink.client import admin
 from gridlink.errors import Timeout
+from gridlink.launch.supervision.waking_clock import WakingClock
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import RankStatus, Status
 
@@ -16,10 +16,11 @@ PATIENCE = 10.0
 class Survey:
     def __init__(self, folder: RunFolder, lost: float) -> None:
         self._folder, self._lost, self._doubted_at = folder, lost, inf
+        self._clock = WakingClock(longest_gap=PATIENCE)
 
     def take(self, components: Collection[str]) -> Status | None:
         """None while it is in doubt whether their ranks run, for up to `timeouts.lost`."""
-        self._doubted_at = min(self._doubted_at, now := time.monotonic())
+        self._doubted_at = min(self._doubted_at, now := self._clock.now())
         is_patient = now < self._doubted_at + self._lost
         try:
             status = admin.status(self._folder, PATIENCE)

@@ -1,12 +1,12 @@
 """A run file's components that the user has started, which may outlast the launched ones."""
 
 import logging
-import time
 
 from gridlink.config.spec import RunSpec
 from gridlink.errors import RunStopped, Timeout
 from gridlink.launch.supervision import staying
 from gridlink.launch.supervision.survey import Survey
+from gridlink.launch.supervision.waking_clock import WakingClock
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import RankStatus, Status
 
@@ -21,7 +21,7 @@ class Unlaunched:
     def __init__(self, run: RunSpec, folder: RunFolder) -> None:
         self._run, self._folder = run, folder
         self._names = {name for name, spec in run.components.items() if not spec.command}
-        self._survey = Survey(folder, run.lost)
+        self._survey, self._clock = Survey(folder, run.lost), WakingClock()
         self._positions: object = None
         self._moved_at = self._next_look = 0.0
 
@@ -29,7 +29,7 @@ class Unlaunched:
         """A rank that makes no step for `timeouts.stalled` is left to the next job."""
         if not self._names:
             return False
-        if (now := time.monotonic()) < self._next_look:
+        if (now := self._clock.now()) < self._next_look:
             return True
         self._next_look, self._moved_at = now + _LOOK, self._moved_at or now
         try:
