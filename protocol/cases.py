@@ -157,6 +157,7 @@ CASES = [
     flaw("get", "close_commits_only", ZOMBIE),
     # Rule 12
     flaw("get", "no_advance", REFUSED, "SYNCED=true"),
+    flaw("get", "passes_any_get", "may skip a read"),
     flaw("get", "trust_any_word", REFUSED, "READS=2 LIVES=3 RETRIES=0 SYNCED=true"),
     flaw("get", "note_in_new_word", REFUSED),
     flaw("take_back", "no_receipt", "max_behind"),

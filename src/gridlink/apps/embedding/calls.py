@@ -257,7 +257,8 @@ def describe(error: BaseException) -> tuple[int, bytes]:
         text = for_fortran(text) if _from_fortran else text
     else:
         text = "".join(traceback.format_exception(error))
-    return STATUS.get(type(error), 1), text.replace("\0", " ").encode(errors="backslashreplace")
+    kind = errors.Timeout if isinstance(error, errors.Timeout) else type(error)
+    return STATUS.get(kind, 1), text.replace("\0", " ").encode(errors="backslashreplace")
 
 
 def _speak(truth: int) -> None:
