@@ -22,7 +22,7 @@ from gridlink.client.joining.stored_grids import (
 )
 from gridlink.client.latest import latest
 from gridlink.client.link import Link
-from gridlink.client.presence import fence_for
+from gridlink.client.presence import fence_for, learn_starts
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, couplings
@@ -91,6 +91,10 @@ class RunHandle:
         """A way into the folder that is closed to this link once another has its rank."""
         return fence_for(link, folder, passes)
 
+    def learn_starts(self, link: Link) -> None:
+        """Has the folder learn from the run which earlier writers were of its history."""
+        learn_starts(link)
+
     def await_finality(self, link: Link) -> None:
         """For a guest that has made its last read: wait while this job may yet rewind past that."""
         await_finality(link)
@@ -107,11 +111,12 @@ class RunHandle:
             return (), ()
         if locks.running(self._folder) and not self.stopped:
             return self.history()
-        own = manifest.identity
-        identity = own if own and own.run else self._folder.served()
-        has_records = self._folder.store_file.exists()
-        rewinds = self.stored_rewinds() if has_records else self.last_status().rewinds
-        return (*identity.copy_of, identity.run), tuple(rewinds)
+        if (identity := manifest.identity) and identity.run:
+            has_records = self._folder.store_file.exists()
+            rewinds = self.stored_rewinds() if has_records else self.last_status().rewinds
+            return (*identity.copy_of, identity.run), tuple(rewinds)
+        identity, noted = self._folder.served(), stop_note.read(self._folder).rewinds
+        return ((), ()) if noted is None else ((*identity.copy_of, identity.run), noted)
 
     def grid_digests(self) -> set[str]:
         """Of all the grids that components have joined with, also with no brokers."""
@@ -152,6 +157,12 @@ class RunHandle:
         """Whether the run began as a copy or a branch of another."""
         identity = self._folder.manifest().identity
         return bool(identity and identity.copy_of)
+
+    @property
+    def is_apart(self) -> bool:
+        """Whether it is one machine's own folder, of a run whose machines share none."""
+        identity = self._folder.manifest().identity
+        return bool(identity and not identity.run)
 
     @property
     def folder_id(self) -> str:

@@ -10,6 +10,7 @@ from gridlink.client import admin
 from gridlink.client.link import Link
 from gridlink.errors import RunStopped, Timeout
 from gridlink.util.fence import Fence, Life
+from gridlink.util.lives import note_starts
 from gridlink.wire.records import FENCED, REWOUND, STOPPED
 
 _MOST_DENIALS = 3
@@ -23,6 +24,14 @@ def fence_for(link: Link, folder: Path, passes: str) -> Fence:
         age = link._session.generation, link._session.life
     life = Life(run, link.component, link.rank, link.spec.ranks, len(link.rewinds), *age)
     return Fence(folder, passes, life, partial(_confirm, link))
+
+
+def learn_starts(link: Link) -> None:
+    """Before lives are signed or judged. A machine's own folder may be older than the run."""
+    identity = link.folder.manifest().identity if link.run_id else None
+    if identity and not identity.run:
+        starts = admin.browse(link.folder, link.run.stalled, ("run",)).run.starts
+        note_starts(link.folder.path, [link.run_id, *starts])
 
 
 def _confirm(link: Link) -> None:

@@ -22,6 +22,7 @@ log = logging.getLogger(__name__)
 
 _COLD_TICKS = 20
 """How long a coordinator that knows only new lives waits for an old one to speak up."""
+_MOST_STARTS = 200
 
 
 def awaited(view: ClusterMetadata, brokers: Membership) -> list[str]:
@@ -41,9 +42,10 @@ class Generations:
         brokers: Membership,
         registry: RankRegistry,
         publish: Callable[[str, Any], None],
+        life: int,
     ) -> None:
         self._env, self._view, self._brokers = env, view, brokers
-        self._registry, self._publish = registry, publish
+        self._registry, self._publish, self._life = registry, publish, life
         self._next_inquiry = 0.0
 
     def gathering(self) -> bool:
@@ -72,7 +74,7 @@ class Generations:
             self.stay()
 
     def stay(self) -> None:
-        self._publish("run", replace(self._view.run, waking=False))
+        self._publish("run", replace(self._view.run, waking=False, starts=self._starts()))
         self._brokers.stay_in(self._view.run.generation)
 
     def begin(self) -> None:
@@ -84,7 +86,11 @@ class Generations:
             for name, record in list(self._view.components.items()):
                 if record.guest and not record.detached:
                     self._registry.detach(m.Detach(0, name))  # Nothing will start it again.
-        self._publish("run", new)
+        self._publish("run", replace(new, starts=self._starts()))
+
+    def _starts(self) -> tuple[str, ...]:
+        """With this one, which is named after the coordinator's life, since that is random."""
+        return (*self._view.run.starts, f"{self._life:x}")[-_MOST_STARTS:]
 
     def is_replayable(self) -> bool:
         """Whether shards are lost, but their disks and the components can make all good again."""

@@ -25,6 +25,9 @@ class StopNote(Struct, frozen=True, kw_only=True):
     cut_short: bool = False
     error: str = ""
     """Why this machine's supervisor gave up, if it did."""
+    generation: int = 0
+    rewinds: tuple[int, ...] | None = None
+    """The run's, as this machine's broker knew them in that `generation`."""
 
 
 def of(run: RunRecord) -> StopNote:
@@ -35,6 +38,8 @@ def of(run: RunRecord) -> StopNote:
         failed=run.failed,
         lost=run.lost,
         cut_short=run.cut_short,
+        generation=run.generation,
+        rewinds=run.rewinds,
     )
 
 

@@ -2,9 +2,13 @@
 
 A writer's life notes a random name in the run's folder, and signs its work with it. A backup or a
 copy of the folder lacks the names of the lives that came after it. `place` is the folder's own id.
+
+Where machines share no folder, one of them may have an old disk while the run has not gone back.
+There a life's name also says in which of the run's starts it began, and the run's records decide.
 """
 
 import os
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,10 +21,32 @@ def begin_life(folder: Path, place: str) -> str:
     if place and os.access(folder, os.W_OK):
         with suppress(PermissionError):
             make_folder(notes := folder / "lives" / place, ONLY_OWNER_WRITES)
-            (notes / (name := os.urandom(8).hex())).touch()
+            name = "_".join([*_starts(folder)[-1:], os.urandom(8).hex()])
+            (notes / name).touch()
             sync_folder(notes)
             return f"{place}-{name}"
     return ""
+
+
+def note_starts(folder: Path, starts: Sequence[str]) -> None:
+    """Those that the run's records have, in order. They keep only the latest."""
+    noted = _starts(folder)
+    if noted[-len(starts) :] != [*starts]:
+        with suppress(PermissionError):
+            make_folder(folder / "lives", ONLY_OWNER_WRITES)
+            names = [*(each for each in noted if each not in starts), *starts]
+            write_whole(folder / "lives" / "starts", "\n".join(names).encode(), 0o644)
+
+
+def _starts(folder: Path) -> list[str]:
+    with suppress(FileNotFoundError):
+        return (folder / "lives" / "starts").read_text().split()
+    return []
+
+
+def _is_of_this_history(folder: Path, life: str) -> bool:
+    start, has_start, _ = life.partition("-")[2].partition("_")
+    return bool(has_start) and start in _starts(folder)
 
 
 def note_progress(folder: Path, life: str, time: int) -> None:
@@ -28,7 +54,9 @@ def note_progress(folder: Path, life: str, time: int) -> None:
 
 
 def progress(folder: Path, life: str) -> int | None:
-    """The last time that was noted, or -1. None if the folder does not know that life."""
+    """The last time that was noted, or -1. None if the folder cannot speak for that life."""
+    if _is_of_this_history(folder, life):
+        return None
     with suppress(FileNotFoundError, ValueError):
         return int(_note(folder, life).read_bytes() or -1)
     return None
@@ -40,7 +68,7 @@ def _note(folder: Path, life: str) -> Path:
 
 def is_abandoned(folder: Path, place: str, life: str) -> bool:
     """Machines that share no run folder know only of their own lives."""
-    if not place:
+    if not place or _is_of_this_history(folder, life):
         return False
     theirs, _, name = life.partition("-")
     notes = folder / "lives" / theirs

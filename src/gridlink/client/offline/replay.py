@@ -44,7 +44,7 @@ from gridlink.client.offline.recording_file import (
 )
 from gridlink.client.offline.track_signatures import TrackSignatures
 from gridlink.client.out.arrays import OutArrays, OutForms
-from gridlink.client.presence import fence_for
+from gridlink.client.presence import fence_for, learn_starts
 from gridlink.client.putting.closing_put import ClosingPut
 from gridlink.client.putting.labels import Labels
 from gridlink.config.coupling import Coupling, MergedCoupling, gets_of
@@ -92,6 +92,7 @@ class RecordingLink(Link):
         """The inputs of which this life has recorded which cells have sources."""
         try:
             self._fence = fence_for(self, root, ".passes")
+            learn_starts(self)
             self._signatures = TrackSignatures(self.folder)
             self._write(self._fence.open)
             self._write(self._prepare)

@@ -1,0 +1,126 @@
+"""Machines share no run folder, but the archive and the recording are on a shared file system."""
+
+import shutil
+import subprocess
+from functools import partial
+
+import pytest
+
+import gridlink
+from gridlink import RunHandle
+from gridlink.cli.abandoned_files import taking_back
+from gridlink.client import admin
+from tests.apps.ocean import DAY
+from tests.apps.test_archive_files_moved_away import MEANS
+from tests.apps.test_archive_follows_the_present_history import OCEAN
+from tests.apps.test_archive_histories import NO_LAND, NORTHERN, means, put_daily
+from tests.apps.test_archive_that_nobody_goes_on_with import days
+from tests.harness import PATIENCE, cli, gridlink_command, wait_until
+from tests.launch.test_identity_apart import Job
+
+
+def archiver(run, machine, *options, rank=0):
+    where = "--dir", run.path / f"disk{machine}", "--out", run.path / "out"
+    return run.start(gridlink_command("archive", *where, *options), rank=rank)
+
+
+def ocean_of(job, grid=NORTHERN):
+    return gridlink.join("ocean", grid=grid, run=job.folder.path)
+
+
+def archived_job(run, put, value=0):
+    job = Job(run)
+    rank = archiver(run, 3, "--component", "archiver")
+    with ocean_of(job) as ocean:
+        put_daily(ocean, put, value)
+    rank.result(), job.stop()
+
+
+def guest_job(job, put):
+    with ocean_of(job) as ocean:
+        guest = archiver(job.run, 3, "--lag", "1d")
+        status = partial(admin.status, job.folder, PATIENCE)
+        wait_until(lambda: any(each.pid == guest.pid and each.call for each in status().ranks))
+        put_daily(ocean, put)
+    guest.result()
+
+
+def back_up(run, name, machines=range(4)):
+    (run.path / name).mkdir()
+    subprocess.run(["cp", "-a", *(f"disk{n}" for n in machines), name], cwd=run.path, check=True)
+
+
+def restore(run, name):
+    for disk in (run.path / name).iterdir():
+        shutil.rmtree(run.path / disk.name)
+        disk.rename(run.path / disk.name)
+
+
+def test_one_machines_old_disk_takes_back_no_day(start_run):
+    archived_job(run := start_run(MEANS, up=False), range(2))
+    back_up(run, "old", [3]), archived_job(run, range(2, 6))
+    restore(run, "old"), archived_job(run, [6])
+    assert means(run.path / "out") == [*range(7)]
+
+
+def test_nor_any_frame_of_a_recording(start_run, monkeypatch):
+    def recorded_job(put):
+        job = Job(run)
+        with ocean_of(job) as ocean, monkeypatch.context() as patch:
+            patch.setenv("GRIDLINK_RECORD", str(run.path / "tape"))
+            with gridlink.join("archiver", grid=NO_LAND, run=run.path / "disk3") as reader:
+                for day in put:
+                    put_daily(ocean, [day])
+                    reader.get("sea", (day + 1) * DAY, timeout=PATIENCE)
+        job.stop()
+
+    run = start_run(MEANS, up=False)
+    recorded_job([0]), back_up(run, "old", [3]), recorded_job([1, 2])
+    restore(run, "old"), recorded_job([3])
+    monkeypatch.setenv("GRIDLINK_REPLAY", str(run.path / "tape"))
+    with gridlink.join("archiver", rank=0, grid=NO_LAND) as replay:
+        found = [replay.get("sea", (day + 1) * DAY)["x"].max() for day in range(4)]
+    assert found == pytest.approx(range(4))
+
+
+def test_a_return_of_all_to_a_newer_backup_keeps_no_day_of_a_trial(start_run):
+    archived_job(run := start_run(MEANS, up=False), range(2))
+    back_up(run, "older"), archived_job(run, [2, 3]), back_up(run, "newer")
+    restore(run, "older"), archived_job(run, [2, 3], value=100)
+    restore(run, "newer"), archived_job(run, [4])
+    assert means(run.path / "out") == [0, 1, 4]
+
+
+def rewound_after_a_guest(start_run):
+    """Gives the guest's machine's folder, which has the status from before the rewind."""
+    guest_job(job := Job(run := start_run(OCEAN, up=False)), range(4))
+    handle = RunHandle(run.path / "disk3")
+    admin.keep(handle._folder, handle.status())
+    assert cli("rewind", "--dir", job.folder.path, "--to", "2d").returncode == 0
+    job.stop()
+    return run, handle
+
+
+def test_a_rewind_from_another_machine_reaches_a_guests_days_at_the_next_jobs_end(start_run):
+    run, handle = rewound_after_a_guest(start_run)
+    with taking_back(handle):
+        Job(run).stop()
+    assert days(run.path / "out", "ocean_surface") == [0, 1]
+
+
+def test_a_jobs_end_takes_back_no_day_that_followed_the_rewind(start_run):
+    run, handle = rewound_after_a_guest(start_run)
+    with taking_back(handle):
+        guest_job(job := Job(run), range(2, 6)), job.stop()
+    assert days(run.path / "out", "ocean_surface") == [*range(6)]
+
+
+def test_nor_does_a_machine_that_has_missed_the_rewind_and_fails_to_start(start_run):
+    guest_job(job := Job(run := start_run(OCEAN, up=False)), range(4))
+    job.stop(), back_up(run, "old", [3])
+    job = Job(run)
+    assert cli("rewind", "--dir", job.folder.path, "--to", "2d").returncode == 0
+    guest_job(job, range(2, 6)), job.stop(), restore(run, "old")
+    with taking_back(RunHandle(run.path / "disk3")):
+        pass
+    assert days(run.path / "out", "ocean_surface") == [*range(6)]
