@@ -6,9 +6,10 @@ import pytest
 
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import restore
-from tests.apps.test_archive_files_moved_away import MEANS
-from tests.apps.test_archive_follows_the_present_history import back_up
+from tests.apps.test_archive_files_moved_away import MEANS, to_tape
+from tests.apps.test_archive_follows_the_present_history import OCEAN, back_up
 from tests.apps.test_archive_histories import NORTHERN, daily_job, means, put_daily
+from tests.apps.test_archive_that_nobody_goes_on_with import guest_job
 from tests.harness import wait_until
 
 
@@ -49,3 +50,13 @@ def test_none_is_asked_for_while_the_reads_agree_with_the_later_totals(start_run
     run, options = backup_without_totals(start_run, tmp_path)
     assert "gone" not in daily_job(run, range(3, 31), *options).result()
     assert means(tmp_path / "out/monthly") == pytest.approx([15])
+
+
+def test_a_guest_finds_the_totals_that_its_last_job_left_in_a_backup(start_run, tmp_path):
+    run, out = start_run(OCEAN, up=False), tmp_path / "out"
+    options = "--lag", "1d", "--monthly", "--out", out
+    guest_job(run, range(4), *options), back_up(run, tmp_path)
+    guest_job(run, range(4, 36), *options), to_tape(out)
+    guest_job(restore(run, tmp_path), range(4, 31), *options)
+    assert means(out / "monthly", "ocean_surface") == pytest.approx([15])
+    assert len([*run.dir.glob("archive-folders/*")]) == 2

@@ -15,7 +15,7 @@ from tests.apps.test_archive_files_moved_away import MEANS
 from tests.apps.test_archive_follows_the_present_history import OCEAN
 from tests.apps.test_archive_histories import NO_LAND, NORTHERN, means, put_daily
 from tests.apps.test_archive_that_nobody_goes_on_with import days
-from tests.harness import PATIENCE, cli, gridlink_command, wait_until
+from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
 from tests.launch.test_identity_apart import Job
 
 
@@ -124,3 +124,12 @@ def test_nor_does_a_machine_that_has_missed_the_rewind_and_fails_to_start(start_
     with taking_back(RunHandle(run.path / "disk3")):
         pass
     assert days(run.path / "out", "ocean_surface") == [*range(6)]
+
+
+def test_every_machine_drops_its_own_copies_of_the_totals(start_run):
+    job = Job(run := start_run(MEANS.replace("r]\nranks = 1", "r]\nranks = 2"), up=False))
+    ranks = [archiver(run, 2 + n, "--component", "archiver", "--monthly", rank=n) for n in (0, 1)]
+    with ocean_of(job, NO_LAND) as ocean:
+        put_daily(ocean, range(30))
+    results(ranks), job.stop()
+    assert 0 < len([*run.path.glob("disk3/archive-folders/*/*/*.cut")]) < 15

@@ -14,14 +14,15 @@ from gridlink.util.file_errors import StrictPath
 from gridlink.util.own_files import ONLY_OWNER_WRITES
 
 _NOTES = "archive-folders"
+_GUEST = "@guest"
 
 
 def note_folder(handle: RunHandle, link: Link, out: Path) -> Path:
     """One that is inside the run's folder moves with it. Gives this folder's mark for it."""
     home, out = handle.path.resolve(), out.resolve()
     path = os.fsencode(out.relative_to(home) if out.is_relative_to(home) else out)
-    notes = home / _NOTES / f"{link.component}.{link.run_id}"
-    if not (note := notes / f"{hashlib.sha256(path).hexdigest()[:16]}.path").exists():
+    notes = home / _NOTES / f"{_writer(handle, link)}.{link.run_id}"
+    if not (note := notes / f"{_hashed(path)}.path").exists():
         make_folder(notes, ONLY_OWNER_WRITES)
         write_whole(note, path, 0o644)
     if not (mark := _mark(handle, note)).exists():
@@ -84,4 +85,15 @@ def known_folders(handle: RunHandle) -> list[Path]:
 
 def spare_folder(handle: RunHandle, link: Link, work: Path) -> Path:
     """For a second copy of the monthly totals in that `work` folder."""
-    return handle.path.resolve() / _NOTES / f"{link.component}.totals" / work.name
+    if (writer := _writer(handle, link)) == _GUEST:  # Several may have the same input.
+        writer += _hashed(os.fsencode(work.resolve()))
+    return handle.path.resolve() / _NOTES / f"{writer}.totals" / work.name
+
+
+def _writer(handle: RunHandle, link: Link) -> str:
+    """A guest has another name in each job."""
+    return link.component if link.component in handle.spec().components else _GUEST
+
+
+def _hashed(path: bytes) -> str:
+    return hashlib.sha256(path).hexdigest()[:16]

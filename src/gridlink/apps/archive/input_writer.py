@@ -107,10 +107,17 @@ class InputWriter:
             place.months.publish(self._finished(t, _MONTH), place.month_of(t))
         place.steps.publish(self._finished(t, _STEP), place.file_of(t))
         drafts.note_published(t)
-        if place.monthly:
-            with suppress(Timeout, RunStopped):
-                ends_at_cuts = cache(partial(self._ends_at_cuts, t))
-                for folder in place.totals:
+
+    def drop_copies(self, t: int) -> None:
+        """Once that read is published. No other machine can reach this one's own run folder."""
+        place = self._place
+        if not place.monthly:
+            return
+        is_first = self._link.rank == self.shares.writers[0]
+        with suppress(Timeout, RunStopped):
+            ends_at_cuts = cache(partial(self._ends_at_cuts, t))
+            for folder in place.totals:
+                if is_first or (place.is_apart and folder == place.spare):
                     drop_copies(place.run, folder, ends_at_cuts)
 
     def _finished(self, t: int, kind: str) -> Path:

@@ -53,6 +53,7 @@ class Place:
         self.handle, self.run, self.target = handle, handle.spec(), target
         self.coupling, self.cells, self.out, self.monthly = target.coupling, cells, out, monthly
         self._in_run_folder = out.resolve().is_relative_to(handle.path.resolve())
+        self.is_apart = handle.is_apart
         if monthly:
             self._check_months()
         content, self.plain = self._content()
@@ -142,7 +143,7 @@ class Place:
             mark = note_folder(self.handle, link, self.out)
             if link.rank == 0 and not self._in_run_folder:
                 link_mark(mark, self.work.parent, link.run_id)
-            self._open_spare(spare_folder(self.handle, link, self.work))
+            self._open_spare(spare_folder(self.handle, link, self._work_folder(self.content)))
         if self.cells and (
             writers.unheeded() or self._signatures.abandoned(self.coupling.input.every)
         ):
