@@ -12,6 +12,8 @@ import pytest
 import xarray
 
 from gridlink import RunHandle, attach
+from gridlink.apps.archive.zarr_store import rejoin
+from gridlink.cli.abandoned_files import take_back
 from gridlink.wire.folder import RunFolder
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import restore
@@ -53,10 +55,10 @@ def attached_guest(run, *options):
     return guest
 
 
-def guest_job(run, put, *options):
+def guest_job(run, put, *options, value=0):
     with run.up().join("ocean", grid=NORTHERN) as ocean:
         guest = attached_guest(run, *options)
-        put_daily(ocean, put)
+        put_daily(ocean, put, value)
     guest.result(), run.down()
 
 
@@ -129,6 +131,38 @@ def test_a_guests_days_return_with_the_next_job_of_a_backup_that_was_never_rewou
     back_up(run, tmp_path), rewind(run, "2d"), restore(run, tmp_path)
     run.start(gridlink_command("run", run.file, "--dir", run.dir)).result()
     assert days(tmp_path / "out", "ocean_surface") == [*range(4)]
+
+
+@pytest.mark.parametrize("format", ["netcdf4", "zarr"])
+def test_no_trials_days_return_once_a_guest_has_gone_on(start_run, tmp_path, format):
+    run, out = start_run(OCEAN, up=False), tmp_path / "out"
+    options = "--lag", "1d", "--format", format, "--out", out
+    guest_job(run, [0, 1], *options), back_up(run, tmp_path)
+    guest_job(run, [2, 3], *options, value=100), rewind(run, "2d")
+    guest_job(run, [2, 3], *options, value=200)
+    guest_job(restore(run, tmp_path), [2, 3], *options, value=300)
+    for file in sorted(out.glob("*.nc"))[2:]:
+        file.unlink()  # They go to tape.
+    before = days(out, "ocean_surface")
+    take_back(RunHandle(run.dir))
+    assert days(out, "ocean_surface") == before == [0, 1, 302, 303][: len(before)]
+
+
+def test_a_store_that_has_gone_on_is_not_rejoined_with_what_was_cut_off(start_run, tmp_path):
+    run, out = start_run(OCEAN, up=False), tmp_path / "out"
+    options = "--lag", "1d", "--format", "zarr", "--out", out
+    guest_job(run, range(4), *options), rewind(run, "2d")
+    guest_job(run, [2], *options, value=100)
+    rejoin(out / "ocean_surface.zarr", out / "rewound/ocean_surface.zarr")
+    assert days(out, "ocean_surface") == [0, 1, 102]
+
+
+def test_a_visitor_that_lacks_a_rewind_takes_back_nothing(start_run, monkeypatch):
+    guest_job(run := start_run(OCEAN, up=False), range(4), "--lag", "1d"), rewind(run, "2d")
+    guest_job(run, [2, 3], "--lag", "1d", value=100)
+    monkeypatch.setattr(RunHandle, "stored_rewinds", lambda _: ())
+    take_back(RunHandle(run.dir))
+    assert days(run.dir / "archive", "ocean_surface") == [0, 1, 102, 103]
 
 
 def test_a_copy_in_its_originals_place_leaves_that_ones_archive_alone(start_run, tmp_path):

@@ -136,8 +136,10 @@ class _Files:
         self.writers.run = run
 
     def unheeded(self, rewinds: tuple[int, ...]) -> tuple[int, ...]:
-        self.writers.rewinds = rewinds
-        return self.writers.unheeded() if self.writers.has_entries() else ()
+        """Only a rewind proves files abandoned. A visitor's lack of one proves nothing."""
+        (writers := self.writers).rewinds = rewinds
+        is_known = writers.has_entries() and not writers.are_of_another_history()
+        return writers.unheeded() if is_known else ()
 
     def abandoned(
         self, rewinds: tuple[int, ...], is_open: bool
@@ -158,12 +160,12 @@ class _Files:
     def takings(self) -> list[_Taking]:
         """Those that can still be undone, in order."""
         with suppress(FileNotFoundError, msgspec.DecodeError):
-            found = msgspec.json.decode((self._folder / "taken").read_bytes(), type=list[_Taking])
+            found = msgspec.json.decode(self.writers.taken.read_bytes(), type=list[_Taking])
             return [each for each in found if each.entries == self.entries()]
         return []
 
     def note(self, takings: list[_Taking]) -> None:
-        write_whole(self._folder / "taken", msgspec.json.encode(takings), 0o666)
+        write_whole(self.writers.taken, msgspec.json.encode(takings), 0o666)
 
 
 def _take_back(at: Callable[[Path], _Files], history: _History, is_open: bool, root: Path) -> None:

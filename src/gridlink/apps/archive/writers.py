@@ -57,6 +57,11 @@ class Writers:
         """All who take files back share it, which shows that the fence's turns can be locked."""
         return self._folder / f"{self.history}.lock"
 
+    @property
+    def taken(self) -> Path:
+        """A note of files that may be put back, until a writer goes on without them."""
+        return self._folder / "taken"
+
     def describe(self, folder_id: str, path: Path, ends_are_open: bool) -> None:
         """For those who come without this run, or without this input."""
         home = f"{folder_id} ".encode() + os.fsencode(path)
@@ -102,6 +107,12 @@ class Writers:
         shared = len([*takewhile(lambda pair: pair[0] == pair[1], pairs)])
         return heeded[shared:] + self.rewinds[shared:]
 
+    def are_of_another_history(self) -> bool:
+        """Whether the files have heeded a rewind that is none of the run's."""
+        if (heeded := self.heeded()) is not None:
+            return heeded != self.rewinds[: len(heeded)]
+        return self.is_abandoned()
+
     def heeded(self) -> tuple[int, ...] | None:
         """The run's rewinds when files were last taken back, if that was noted."""
         with suppress(FileNotFoundError, msgspec.DecodeError):
@@ -136,6 +147,7 @@ class Writers:
         """
         entries = self._entries()
         make_folder(self._folder)
+        self.taken.unlink(missing_ok=True)
         for entry in entries or [Entry(self._content, run, 0, 0, t)]:
             new = entry._replace(time=min(entry.time, t), history=self.history)
             (self._folder / new.name).touch()
@@ -163,6 +175,7 @@ class Writers:
 
     def _make(self, entry: Entry) -> None:
         make_folder(self._folder)
+        self.taken.unlink(missing_ok=True)
         (self._folder / entry.name).touch()
         sync_folder(self._folder)
 

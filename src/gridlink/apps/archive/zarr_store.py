@@ -277,9 +277,13 @@ def _metadata_of(source: netCDF4.Dataset, old: _Metadata) -> _Metadata:
 
 
 def rejoin(path: Path, rest: Path) -> None:
-    """Give a store back the records that were last cut off it."""
+    """Give a store back the records that were last cut off it, unless it has had others since."""
     source = ZarrStore(rest, rest, str)
     metadata, count = source._metadata(), len(source.names())
+    chunks = (f for key in _with_records(metadata) - {*_TIMES} for f in rest.glob(f"{key}/[0-9]*"))
+    first = min((int(chunk.name.partition(".")[0]) for chunk in chunks), default=count)
+    if len(ZarrStore(path, rest, str).names()) != first:
+        return
     source._link(metadata, range(count), path)
     _commit(path, metadata, count)
     shutil.rmtree(rest.rename(unused(rest.with_name(".rejoined"))))
