@@ -1,6 +1,6 @@
 # A mean of totals passes as a merge's later variable
 
-`values31/08`, open.
+`values31/08`, open in part.
 
 **Found by** an independent tester (a model) of the fixes to values.
 
@@ -8,7 +8,12 @@
 
 **Cause.** `cdo merge` keeps only its first file's history, and does not say how many variables that file had.
 
-**Open.** A true total from the second file has the same labels, bounds and history, so a refusal would stop
-right input. Give the stand-in the files unmerged.
+**Fixed** where the merge's own command takes a mean of every file, as in `merge -monmean a.nc -monmean b.nc`. It costs
+nothing. Test: `test_nor_is_it_in_a_merge_of_means_alone`, which was seen to fail without it.
+
+**No fix is possible for the rest.** We ran `monsum j.nc z.nc`, `monmean i.nc m.nc` and `merge m.nc z.nc o.nc` twice under CDO
+2.1.1. Once the rain was in `i.nc`, after the temperature, and once in `j.nc`, before the snow. The two results had the same
+variables in the same order, and the same attributes, times, bounds and history. Only the values differed: 1 mm and 31 mm.
+The second is the usual way to prepare forcing, so it cannot be refused. Give the stand-in the files unmerged.
 
 **Test.** An expected failure in tests/known_issues/test_blends_and_shares.py.

@@ -142,6 +142,79 @@ def test_cdos_mean_of_totals_is_not_taken_for_their_sum(commands, tmp_path):
         opened(files, tmp_path, rain("1month"))
 
 
+@pytest.mark.parametrize(
+    ("operands", "is_mean"),
+    [
+        ("-monmean a.nc -monmean -selname,x y.nc", True),
+        ("-monmean a.nc -monsum y.nc", False),
+        ("-monmean a.nc y.nc", False),
+        ("-monmean a.nc -muldpm -monmean y.nc", False),
+    ],
+)
+def test_nor_is_it_in_a_merge_of_means_alone(operands, is_mean, tmp_path):
+    (data,) = monthly("time: sum", history=f"Mon: cdo merge {operands} b.nc")
+    with pytest.raises(ConfigError, match="mean of shorter sums") if is_mean else nullcontext():
+        opened([data.rename(x="snow").assign(x=data.x)], tmp_path, rain("1month"))
+
+
+def beside_a_total(units):
+    (data,) = after_rain(units, "monsum")
+    data.rain.attrs["cell_methods"] = "time: sum"
+    return data
+
+
+@pytest.mark.parametrize("units", ["1", "m", "mm"])
+def test_a_mean_that_xarray_has_merged_with_a_sum_is_a_mean(units, tmp_path):
+    data = opened([beside_a_total(units)], tmp_path, run_file(f'{{ x = "{units}" }}', "1d"))
+    assert put(data, [30.25]) == [1.5]
+
+
+def test_such_an_amount_is_asked_about_if_cdo_may_have_summed_both(tmp_path):
+    data = beside_a_total("mm")
+    for name in data.coords:
+        data[name].encoding["_FillValue"] = None
+    with pytest.raises(ConfigError, match="may be a total"):
+        opened([data], tmp_path, rain("1month"))
+
+
+def redated(command, method=""):
+    return monthly(method, None, MONTHS[:-1], f"Mon: cdo {command} a.nc b.nc")
+
+
+def test_means_that_cdo_has_dated_anew_are_asked_about(tmp_path):
+    files = redated("setday,1 -monmean")
+    with pytest.raises(ConfigError, match="--stamped start"):
+        opened(files, tmp_path, rain("1d"))
+    (other := tmp_path / "other").mkdir()
+    assert put(opened(files, other, rain("1d"), stamped="start"), [30.25]) == [1.5]
+
+
+@pytest.mark.parametrize(
+    ("files", "why"),
+    [
+        (redated("setday,1 -monsum"), "is a sum over 31d"),
+        (redated("setday,1 -monsum", "time: mean"), "is a sum over 31d"),
+        (redated("setday,1 -monmean", "time: sum"), "mean of shorter sums"),
+    ],
+)
+def test_its_totals_are_known_without_bounds_too(files, why, tmp_path):
+    with pytest.raises(ConfigError, match=why):
+        opened(files, tmp_path, rain("1d"), stamped="start")
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        redated("inttime,2030-01-01,00:00:00,1mon -monmean"),
+        redated("selday,1 -daymean"),
+        redated("sub a.nc -timmean"),
+        redated("setday,1 -monmean", "time: point"),
+    ],
+)
+def test_other_records_with_no_bounds_stay_snapshots(files, tmp_path):
+    assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
+
+
 def test_a_mean_of_daily_totals_is_put_daily(tmp_path):
     files = monthly("time: sum within days time: mean over days")
     assert put(opened(files, tmp_path, rain("1d")), [0, 30, 31]) == [1, 1, 2]

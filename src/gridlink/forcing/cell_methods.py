@@ -16,9 +16,12 @@ _BY_CDO = re.compile(
 _OR_A_FACTOR = re.compile(
     _BY_CDO.pattern + r"|(?<=[ -])mul(?:dp[my]|c,(\d+\.?\d*(?:e\+?\d+)?))(?= )"
 )
+_OR_NEW_TIMES = re.compile(_BY_CDO.pattern.replace("merge", "int(?:n?time|year)"))
 _PATH = re.compile(r" (?!-)[^\s,]*(\.[A-Za-z]|/)|(?<=add|sub|mul|div) (?=\w)")
 """A word with an extension or a slash, or else the first operand of arithmetic."""
+_FILE = re.compile(r"(?<= )[^-\s]\S*")
 _DROPS_VARIABLES = re.compile(r"\b((sel|del|split)(name|var|code|param)|select|delete|expr|ncks)")
+_SUM = re.compile(r"time ?: *sum\b")
 _STATES = ("K", "Pa", "1", "psu")
 _COUNTS = ("", "1")
 _AMOUNTS = ("m", "m3", "kg", "kg m-2", "J m-2")
@@ -54,12 +57,35 @@ def after_cdo(file: File, variable: str, method: str, stamps: Ints, bounds: Ints
     """
     last, is_merged = _last_by_cdo(file, bounds)
     if last == "sum":
-        return last if method == last or _was_summed(file, variable, is_merged) else method
+        is_summed = method == last or _was_summed(file, variable, method, is_merged)
+        return last if is_summed else method
     is_beside = is_merged and re.search(r"merge .* -\w+sum[ ,]", file.text(None, "history"))
     if is_beside and method != "sum" and not _has_the_history(file, variable, is_merged):
         _refuse_amount(file, variable)
     is_amid = (4 * abs(stamps - bounds.mean(axis=1)) <= np.ptp(bounds, axis=1)).all()
     return last if last and method == "point" and not (is_amid or is_merged) else method
+
+
+def periods_by_cdo(file: File, stamps: Ints) -> Ints | None:
+    """For records with no bounds: one step from each, if the history shows a statistic of that.
+
+    CDO writes no bounds if it has dated them anew in the same command, as in `setday,1 -monmean`.
+    """
+    if len(steps := np.diff(np.unique(stamps))):
+        width = int(np.sort(steps)[len(steps) // 2])
+        found = (
+            step for line in _commands(file) for step in _own_steps(line, width, _OR_NEW_TIMES)
+        )
+        last = next(found, None)
+        if last and not last[1] and abs(_HOURS.get(last[2], 0) * 3600 - width) < width / 10:
+            return np.column_stack([stamps, stamps + width])
+    return None
+
+
+def unbounded_after_cdo(file: File, variable: str, method: str, periods: Ints) -> str:
+    """As `after_cdo`. A label of snapshots stands, since it is then the only way to say so."""
+    found = after_cdo(file, variable, method or "point", periods[:, 0], periods)
+    return method if "point" in (method, found) else found
 
 
 def _last_by_cdo(file: File, bounds: Ints) -> tuple[str, bool]:
@@ -75,15 +101,31 @@ def _last_by_cdo(file: File, bounds: Ints) -> tuple[str, bool]:
     return "" if is_climatology else last.replace("avg", "mean"), is_merged
 
 
-def _was_summed(file: File, variable: str, is_merged: bool) -> bool:
+def _was_summed(file: File, variable: str, method: str, is_merged: bool) -> bool:
     """Whether the history's sum is this variable's. xarray merges without saying so."""
     units = file.text(variable, "units")
     if _has_the_history(file, variable, is_merged):
         return True
-    if not is_merged:
+    is_told_apart = method == "mean" and _SUM.search(
+        file.text(_first(file, variable), "cell_methods")
+    )
+    if is_told_apart and _is_by_xarray(file, variable):
+        return False
+    if not (is_merged or is_told_apart):
         return units.strip() in _COUNTS or not measures(units, *_STATES)
     _refuse_amount(file, variable)
     return False
+
+
+def _is_by_xarray(file: File, variable: str) -> bool:
+    """It gives coordinates a fill value, which CDO does not."""
+    axes = (name for name in file.dimensions(variable) if name in file)
+    return any(file.attribute(name, "_FillValue") is not None for name in axes)
+
+
+def _first(file: File, variable: str) -> str:
+    """Of those with its dimensions."""
+    return next(name for name in file.names if file.dimensions(name) == file.dimensions(variable))
 
 
 def _refuse_amount(file: File, variable: str) -> None:
@@ -96,9 +138,8 @@ def _refuse_amount(file: File, variable: str) -> None:
 
 def _has_the_history(file: File, variable: str, is_merged: bool) -> bool:
     """A merge keeps that of its first file, whose variables come first unless some are dropped."""
-    first = next(name for name in file.names if file.dimensions(name) == file.dimensions(variable))
     later = file.text(None, "history").partition("merge ")[0]
-    return variable == first and not (is_merged and _DROPS_VARIABLES.search(later))
+    return variable == _first(file, variable) and not (is_merged and _DROPS_VARIABLES.search(later))
 
 
 def is_mean_by_cdo(file: File, variable: str, bounds: Ints, may_be_of_days: bool) -> bool:
@@ -109,7 +150,7 @@ def is_mean_by_cdo(file: File, variable: str, bounds: Ints, may_be_of_days: bool
     for step in steps:
         cycle, period, statistic, factor = step.groups("")
         if step[0] == "merge":
-            if not _has_the_history(file, variable, is_merged=True):
+            if not (_has_the_history(file, variable, is_merged=True) or _merges_means(step)):
                 return False
         elif not statistic:
             if not factor or _is_a_count(float(factor)):
@@ -122,6 +163,13 @@ def is_mean_by_cdo(file: File, variable: str, bounds: Ints, may_be_of_days: bool
             is_shorter = _HOURS.get(period, np.inf) < _HOURS.get(climatology, 0)
             return not cycle and (statistic in ("mean", "avg") or is_shorter)
     return climatology in ("mon", "seas") and may_be_of_days
+
+
+def _merges_means(merge: re.Match[str]) -> bool:
+    """Whether the same command takes a mean of every file that it merges, and no sum or product."""
+    *operands, _, _ = _FILE.split(rest := merge.string[merge.end() :] + " ")
+    kinds = {step[3] for step in _OR_A_FACTOR.finditer(rest)}
+    return len(operands) > 1 and all(map(_BY_CDO.search, operands)) and kinds <= {"mean", "avg"}
 
 
 def _counts_the_parts(factor: float, period: str) -> bool:

@@ -16,7 +16,9 @@ from gridlink.forcing.cell_methods import (
     after_cdo,
     is_snapshot_by_default,
     over_its_bounds,
+    periods_by_cdo,
     time_methods,
+    unbounded_after_cdo,
 )
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.files.coordinates import bounds_of
@@ -88,14 +90,19 @@ def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) 
         raise file.error(f'cannot read "{name}" as dates: {error}') from None
     has_bounds, methods = (seconds[:, 1] < seconds[:, 2]).any(), time_methods(file, variable, name)
     method, labels = over_its_bounds(methods), file.text(variable, "cell_methods").lower()
+    is_unlabelled = not (method or is_snapshot_by_default(file, variable, name))
+    if has_bounds:
+        method = after_cdo(file, variable, method, seconds[:, 0], seconds[:, 1:])
+    elif not bounds and (periods := periods_by_cdo(file, seconds[:, 0])) is not None:
+        method = unbounded_after_cdo(file, variable, method, periods)
     return TimeAxis(
         seconds[:, 0],
         seconds[:, 1:] if has_bounds else None,
-        after_cdo(file, variable, method, seconds[:, 0], seconds[:, 1:]) if has_bounds else method,
+        method,
         calendar,
         is_climatology=seasons in file,
         within_days=methods[0] if methods and re.search("(within|over) days", labels) else "",
-        is_unlabelled=not (method or is_snapshot_by_default(file, variable, name)),
+        is_unlabelled=is_unlabelled,
     )
 
 

@@ -11,7 +11,7 @@ from gridlink.config.times.periods import Period
 from gridlink.config.units import is_rate
 from gridlink.dates import DAY
 from gridlink.errors import ConfigError
-from gridlink.forcing.cell_methods import is_mean_by_cdo
+from gridlink.forcing.cell_methods import is_mean_by_cdo, periods_by_cdo
 from gridlink.forcing.cycle import any_year
 from gridlink.forcing.records import Record
 from gridlink.forcing.time_axis import TimeAxis
@@ -25,9 +25,12 @@ def is_total(record: Record) -> bool:
 
 def refuse_means_of_totals(file: File, field: StoredField, axis: TimeAxis) -> None:
     """CDO leaves them the label of a sum, with the bounds of the mean."""
-    if axis.method != "sum" or axis.bounds is None or is_rate(field.units):
+    if axis.method != "sum" or is_rate(field.units):
         return
-    if is_mean_by_cdo(file, field.variable, axis.bounds, _spans_months_of_stamps(axis)):
+    bounds = periods_by_cdo(file, axis.stamps) if axis.bounds is None else axis.bounds
+    if bounds is None:
+        return
+    if is_mean_by_cdo(file, field.variable, bounds, _spans_months_of_stamps(axis)):
         raise ConfigError(
             f"{field} is called a sum over its time bounds, but by the file's history it is CDO's "
             "mean of shorter sums. Take their sum instead, or divide it into a rate, with units "
@@ -37,7 +40,8 @@ def refuse_means_of_totals(file: File, field: StoredField, axis: TimeAxis) -> No
 
 def _spans_months_of_stamps(axis: TimeAxis) -> bool:
     """Whether a climatology of months may be of days. CDO dates it by its last record."""
-    assert axis.bounds is not None
+    if axis.bounds is None:
+        return False
     year = {"360_day": 360, "noleap": 365, "all_leap": 366}.get(axis.calendar, 365.25)
     days = np.ptp(axis.bounds, axis=1) / DAY % year
     return bool(((axis.bounds[:, 1] - axis.stamps <= DAY) & (days > 20) & (days < 100)).all())
