@@ -1,15 +1,25 @@
-"""Open bugs of values that are averaged as what they are not."""
+"""Open bugs of totals, and of what maps move."""
 
-from gridlink import ConfigError
-from gridlink.config.coupling import gets_of
-from gridlink.config.runfile import parse
+import netCDF4
+import numpy as np
+import pytest
+
+from gridlink import ConfigError, Grid
+from gridlink.config.spec import FieldSpec
 from gridlink.regrid.export import write_map
 from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_totals_and_means import monthly, rain
 from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.oasis.jobs import Boxes
+from tests.oasis.test_weights_of_odd_grids import regrid
 from tests.plan.exchange import Exchange
-from tests.plan.test_merges_through_maps import RUN
-from tests.runs.meanings import band
+from tests.plan.test_conserve import coupling, integral
+from tests.runs.stories import pair, put
+from tests.runs.test_recording_is_faithful import tape
+from tests.runs.test_recording_of_own_corners import columns, first_frames
+from tests.runs.test_totals_of_0_4_0_through_cdo import resumed, total
+
+__all__ = ["regrid", "tape"]
 
 
 @open_bug("values31/08")
@@ -20,10 +30,68 @@ def test_a_mean_of_totals_is_refused_in_a_merges_second_variable(tmp_path):
     promised(isinstance(got, ConfigError), "it is put as the month's total")
 
 
-@open_bug("methods/10")
-def test_a_merge_refuses_an_interpolation_from_a_region_that_ends_amid_a_cell(tmp_path):
-    sea, air = band(0, 0.6, 1.2), band(0, 2)
-    write_map(tmp_path / "map.nc", "nearest", sea.cells(), air.cells(), 1)
-    merged = gets_of(parse(RUN, tmp_path / "run.toml").components, "b")["in"]
-    got = outcome(Exchange, merged.parts["sea"], sea, air)
-    promised(isinstance(got, ConfigError), "the sea's 60% count as the whole cell")
+@open_bug("a-part-of-a-daily-total")
+def test_a_quarter_of_a_daily_total_may_be_put_every_six_hours(tmp_path):
+    days = np.arange(4.0)[:, None] + [0, 1]
+    files = monthly("time: sum", days, history="Mon: cdo -divc,4 -daysum a.nc b.nc")
+    got = outcome(opened, files, tmp_path, rain("6h"), between="hold")
+    assert not isinstance(got, ConfigError) or "is a sum over 1d" in str(got)
+    promised(not isinstance(got, ConfigError), got)
+
+
+@pytest.mark.parametrize("lack", ["no corners", "delivered in part"])
+@open_bug("methods/08")
+def test_conserve_deletes_none_of_the_little_that_a_map_moves(tmp_path, lack):
+    is_land = np.tile([False, True], (100, 1))
+    is_land[0, 0] = True
+    land = Grid.rectilinear([0, 0.1, 0.2], np.linspace(0, 1, 101), is_land)
+    sea = Grid.rectilinear([0.1, 0.5], [0, 1])
+    write_map(path := tmp_path / "map.nc", "conservative", land.cells(), sea.cells(), 1, np.inf)
+    with netCDF4.Dataset(path, "a") as file:
+        if lack == "no corners":
+            for name in "xv_a", "yv_a", "xv_b", "yv_b":
+                file.renameVariable(name, f"unused_{name}")
+        else:
+            file["S"][:] *= np.where(file["col"][:] == 1, 0.5, 1)
+    made = coupling("scale", fields={"f": FieldSpec()}, weights=str(path), normalize="cell")
+    if not isinstance(exchange := outcome(Exchange, made, land, sea), ConfigError):
+        got = exchange.read({"f": np.ones(land.size)})["fixed"]
+        promised(integral(*got, "cell", sea.area) > 1.001 * land.area[:, 1].sum(), "it is deleted")
+
+
+@pytest.mark.parametrize(
+    ("halo", "is_old"), [((0, 1), False), ((0, 13), True)], ids=["other halos", "by 0.6.0"]
+)
+@open_bug("methods/05")
+def test_a_replay_on_two_ranks_counts_a_repeated_column_once(story, tape, tmp_path, halo, is_old):
+    def received(link, halo):
+        parts = [columns(*cut, width=14) for cut in ((0, 7), (7, 14))]
+        parts = [part | {"halo": np.isin(part["cells"] % 14, halo)} for part in parts]
+        frames = first_frames(link(rank=rank, **part) for rank, part in enumerate(parts))
+        return sum(frame.budget("x").received for frame in frames)
+
+    run = story(pair(air={"ranks": 2}, budget=True))
+    put(run.link("ocean"), 0)
+    live = received(lambda **options: tape.record(run, **options), (0, 13))
+    notes = [*tmp_path.rglob("*.owned")]
+    assert notes
+    for note in notes if is_old else ():
+        note.unlink()
+    promised(np.isclose(again := received(tape.replay, halo), live), (again, live))
+
+
+@open_bug("K69")
+def test_a_total_of_0_4_0_is_kept_though_0_6_0_has_run_it(start_run, tmp_path):
+    run = resumed(start_run, tmp_path, "totals_to_a_coast_0.6.0.tar.gz").up()
+    promised(np.isclose(got := total(run, 2), 8), got)
+
+
+@open_bug("scripr-differs")
+def test_scripr_takes_an_edge_of_one_latitude_for_a_parallel(regrid):
+    """SCRIP's edges are straight in longitude and latitude, so the target is in the north cell."""
+    source, target = Boxes("from", (0, 40, 1), (0, 60, 2)), Boxes("to", (15, 25, 1), (30, 35, 1))
+    source.planes[2:6] += (source.planes[6:10] - 30) / 10
+    setting = "CONSERV LR SCALAR LATLON 1 FRACAREA FIRST"
+    (got,) = regrid(setting, source, target, np.array([0.0, 1]))
+    assert 0.5 < got < 1.001
+    promised(got > 0.999, got)

@@ -1,12 +1,15 @@
 """A part's share of a cell is of its area, whatever map it comes through."""
 
+import numpy as np
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
-from gridlink import ConfigError
+from gridlink import ConfigError, Grid
 from gridlink.config.coupling import gets_of
 from gridlink.config.runfile import parse
 from gridlink.regrid.export import write_map
-from tests.plan.exchange import Exchange
+from tests.plan.exchange import Exchange, bits, dealt
 from tests.runs.meanings import band
 
 RUN = """
@@ -32,3 +35,22 @@ def test_an_interpolation_is_refused_only_where_it_has_coasts(tmp_path, method):
     planned(tmp_path, method, None)
     with pytest.raises(ConfigError, match="share of a coastal cell"):
         planned(tmp_path, method, [1, 0])
+
+
+@pytest.mark.parametrize("method", ["bilinear", "nearest", "patch"])
+def test_its_values_stay_the_maps_on_any_split(tmp_path, method):
+    sea = Grid.rectilinear(np.arange(3, 27), np.arange(2, 18))
+    air = Grid.rectilinear(np.arange(0, 41, 5), np.arange(0, 21, 5))
+    write_map(tmp_path / "map.nc", method, sea.cells(), air.cells(), 1)
+    part = gets_of(parse(RUN, tmp_path / "run.toml").components, "b")["in"].parts["sea"]
+    alone = replace(part, input=replace(part.input, merge_begins=UNSET))
+    put = {"x": np.random.default_rng(0).random(sea.size)}
+    whole = Exchange(part, sea, air).read(put)
+    (values, share), (mapped, _) = whole["x"], Exchange(alone, sea, air).read(put)["x"]
+    _, cover = Exchange(replace(alone, input=replace(alone.input, weights="")), sea, air).read(put)[
+        "x"
+    ]
+    np.testing.assert_allclose(share, cover, atol=1e-12)
+    assert np.ma.allclose(values, mapped) and values.count() == 24
+    split = Exchange(part, sea, air, dealt(sea, 7), dealt(air, 5, seed=1))
+    assert bits(split.read(put)) == bits(whole)

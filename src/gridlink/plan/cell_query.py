@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping
 from typing import Annotated
 
 import numpy as np
-from msgspec import Meta, Struct, structs
+from msgspec import UNSET, Meta, Struct, structs
 
 from gridlink.config.coupling import Coupling
 from gridlink.grids import cover
@@ -102,6 +102,7 @@ def _needed(
         if has_slopes and not mapfile.is_by_scrip(read.weights):
             return _put_to(patches, Query())  # Any invalid source stops a read at every rank.
         by_geometry = read.fills_nearest or read.conserves or has_slopes
+        by_geometry |= read.merge_begins is not UNSET and mapfile.interpolates(read.weights)
         if not (by_geometry or mapfile.misstates_overlaps(read.weights)):
             return _put_to(patches, Query(cells=linked))
 

@@ -21,9 +21,9 @@ from gridlink.regrid.rows import Rows
 _ALIKE = 1e-6
 """How far copies of one cell may differ: in relative area, and in radians."""
 _REVISION = 3
-"""Raise it past `_OF_BEARINGS` when a release gives any input other weights."""
-_OF_BEARINGS = 4
-"""The first to blend directions as such. Inputs that have none keep their plans."""
+"""Raise it past `_OF_BLENDS` when a release gives any input other weights."""
+_OF_BLENDS = 4
+"""It changed directions, and the shares of a merge's maps. Other inputs keep their plans."""
 
 T = TypeVar("T")
 
@@ -88,12 +88,15 @@ def _turns_with_axes(term: Term, vectors: Vectors) -> bool:
 
 def todays_revision(*couplings: Coupling) -> int:
     """Of the weights: the latest that any of these inputs has."""
-    return max(_REVISION, _OF_BEARINGS) if any(map(bearings, couplings)) else _REVISION
+    for each in couplings:
+        if (each.input.weights and each.input.merge_begins is not UNSET) or bearings(each):
+            return max(_REVISION, _OF_BLENDS)
+    return _REVISION
 
 
 def has_plain_bearings(coupling: Coupling, revision: int) -> bool:
     """Whether that revision blended the input's directions as numbers. Today's is 0."""
-    return 0 < revision < _OF_BEARINGS and bool(bearings(coupling))
+    return 0 < revision < _OF_BLENDS and bool(bearings(coupling))
 
 
 def plan_name(coupling: Coupling, revision: int = 0) -> str:

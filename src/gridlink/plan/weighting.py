@@ -139,6 +139,8 @@ def _by_map(
     if not by_cell:
         mapfile.refuse_local(path)
     rows, needs_negatives = mapfile.read_rows(path, source, target), mapfile.needs_negatives(path)
+    if read.merge_begins is not UNSET and mapfile.interpolates(path):
+        return mapfile.with_shares_of_area(path, rows, source, target), path, None
     # With slopes, these could not both conserve and be fraction times value.
     is_shared_out = (
         extensive or field_group.weighted or (by_cell and read.merge_begins is not UNSET)

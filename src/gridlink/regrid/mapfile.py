@@ -193,12 +193,42 @@ def refuse_local(path: str | os.PathLike[str]) -> None:
 def refuse_coasts_without_shares(path: str | os.PathLike[str]) -> None:
     """For a part of a merge. An interpolation's rows sum to 1 however little of a cell is sea."""
     with open_file(path) as file:
-        method, mask = other_method(file), side_of(file, "source").mask
-        if method and mask in file and (file.numbers(mask) <= 0).any() and not _adds_totals(file):
+        method, mask = _interpolation(file), side_of(file, "source").mask
+        if method and mask in file and (file.numbers(mask) <= 0).any():
             raise file.error(
                 f'a map of the method "{method}" does not say what share of a coastal cell its '
                 "sources cover, which a part of a merge needs. Use a conservative map, or none."
             )
+
+
+def interpolates(path: str | os.PathLike[str]) -> bool:
+    with open_file(path) as file:
+        return bool(_interpolation(file))
+
+
+def _interpolation(file: File) -> str:
+    method = other_method(file)
+    return "" if not method or _adds_totals(file) else method
+
+
+def with_shares_of_area(
+    path: str | os.PathLike[str], rows: Rows, source: Cells, target: Cells
+) -> Rows:
+    """An interpolation's rows, each scaled to the share of its cell that the sources cover.
+
+    It has none for a cell whose centre lies past their rim. That takes its overlaps, if the map
+    says that it masks neither side there. `source` must hold every cell that overlaps `target`.
+    """
+    overlaps = weights("conservative", source, target, rounding=0)
+    shares, totals, cell = overlaps.sums(), rows.sums(), rows.targets()
+    is_cut = abs(shares - totals)[cell] > _WHOLE
+    weight = np.where(is_cut, rows.weights * (shares[cell] / totals[cell]), rows.weights)
+    with open_file(path) as file:
+        is_open = _is_unmasked(file, "target", target) & (side_of(file, "source").mask in file)
+    lacks = (is_open & (np.diff(rows.starts) == 0))[overlaps.targets()]
+    own = (each[weight != 0] for each in (cell, rows.sources, weight))
+    added = (each[lacks] for each in (overlaps.targets(), overlaps.sources, overlaps.weights))
+    return collect(len(rows), *map(np.append, own, added))
 
 
 def unused(path: str | os.PathLike[str]) -> str:
