@@ -65,3 +65,13 @@ a slice's parent, once for each view's memory. An independent tester (a model) o
 
 numpy keeps no note of who made a mask, so `missing = sst.mask` and `mask=land` leave the same objects. The bug stays
 open. tests/bindings/test_views_of_masked_arrays.py holds the right gets.
+
+**No fix is possible that spares right programs.** These two differ only in a name, and leave the same objects and references:
+
+```python
+land = np.zeros((2, 4), bool)  # is to be kept
+missing = np.zeros((2, 4), bool)  # is to be filled, as 0.4.0's manual has it
+link.get("in", t, out={"x": np.ma.array(state[1:-1], mask=...)})  # land, or missing
+```
+
+A get can set that mask, leave it, or refuse. The first is wrong for one program, the second for the other, and the third stops the right one.

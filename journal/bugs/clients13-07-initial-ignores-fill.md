@@ -18,4 +18,4 @@ grid that the file has at any level, so the decomposition does not matter. A vec
 **Cost.** Such a get waits until both components have joined. With `"nearest"`, a rank that has cells to fill reads the whole record, and with own corners fetches all ranks' cells.
 Where the nearest source is invalid, later reads are missing, but this one takes the next cell.
 
-**Tests.** `tests/runs/test_initial_fill.py`, and `tests/known_issues/test_masks.py`.
+**Tests.** `tests/runs/test_initial_fill.py`, and `tests/runs/test_invalid_and_unowned_cells.py`.

@@ -29,4 +29,4 @@ already had such a cell. That closes `values14/05`, and stored runs go on. A new
 
 **Found on the way.** If some ranks had put before the refusal, the mending edit was refused for uneven puts, which could never be levelled. Whole grids took the same path. Such puts no longer count.
 
-**Tests.** `tests/runs/test_halo_owners.py`, and `tests/known_issues/test_masks.py`.
+**Tests.** `tests/runs/test_halo_owners.py`, and `tests/runs/test_invalid_and_unowned_cells.py`.

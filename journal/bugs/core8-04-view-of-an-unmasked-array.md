@@ -15,7 +15,7 @@ right input: the interior of a model's array, with a mask of its own. So the man
 and each would then have a mask that later gets into the others do not set. It would also miss `big` in silence after `gc.freeze()`, as in `values5/09`.
 As a ground for refusal, the same search would stop a model that keeps `inner = big[1:-1]` and looks only at `inner`, which is right.
 
-**Test.** An expected failure in tests/known_issues/test_masks.py.
+**Test.** An expected failure in tests/known_issues/test_values.py.
 
 **Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py.
 A refusal was then built, and undone: see `clients1/13`.

@@ -17,3 +17,6 @@ documented and stays.
 already changed over keeps a new run's values, and no longer warns.
 
 **Test.** `test_a_total_that_today_s_weights_would_lose_on_a_coast_is_kept`, on a run that 0.4.0 wrote.
+
+That of a run which 0.6.0 has changed over is an expected failure in tests/known_issues/test_blends_and_shares.py. Its folder is the
+same, after one job under 0.6.0.

@@ -22,3 +22,4 @@ and the copy that counted in the run counts in the replay. An older recording st
 counted was now a halo, and the budget was 0.917. A rank that has all cells, or owns one that no recorded rank did, no longer
 asks the recording. Test: `test_a_replay_may_own_the_other_copy_of_a_column`. A rank cannot see that only another rank's halo
 has changed, so a replay on several ranks with other halos may still count a repeated column twice, or not at all.
+That and the older recording are expected failures in tests/known_issues/test_blends_and_shares.py.

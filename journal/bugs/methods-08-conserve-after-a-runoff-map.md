@@ -29,3 +29,5 @@ extrapolates along a coast gets the integral that `conservative` would give, whi
 
 **Weighed.** Aiming at all the linked sources' integral. That is wrong for a regional or masked target, whose rim's
 sources are linked but mostly lie outside it.
+
+What is left has expected failures in tests/known_issues/test_blends_and_shares.py.

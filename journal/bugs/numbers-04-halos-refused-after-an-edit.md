@@ -14,6 +14,6 @@ that its grid had changed.
 **What is left.** With other cells it is still refused. The old copies of its new halo say nothing, and a carryover does not say which rank owned a masked cell.
 Nothing is lost: the old ranks and cells are still taken.
 
-**Tests.** `test_a_halo_that_differs_from_its_owners_cells_passes_an_edit_unless_it_changes`, and an expected failure in `tests/known_issues/test_masks.py`.
+**Tests.** `test_a_halo_that_differs_from_its_owners_cells_passes_an_edit_unless_it_changes`, and `tests/runs/test_invalid_and_unowned_cells.py`.
 
 **Since fixed.** Only the cells outside a rank's halo are compared.

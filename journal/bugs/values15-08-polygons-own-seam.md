@@ -13,4 +13,5 @@ arrived 6e-6 too large for a 1° source. Between polygons of two sizes, one grid
 
 **The price where there are none.** A fine polygon on a coarse source's rounded edge bore that rounding alone, 0.1% at 1 km. Polygons now stay as given, unless they may be a copy of the source.
 
-**Tests.** tests/runs/test_single_precision_seam.py, tests/plan/test_as_given_or_joined.py and tests/known_issues/test_masks.py.
+**Tests.** tests/runs/test_single_precision_seam.py, tests/plan/test_as_given_or_joined.py and tests/runs/test_invalid_and_unowned_cells.py.
+What is left is an expected failure in tests/known_issues/test_values.py.

@@ -21,7 +21,7 @@ another mask or none.
 `test_a_reshaped_view_sets_the_mask_of_its_array`.
 
 **What is left.** Values and mask that are both slices are in every attribute like `big[1:-1]`, which must write through.
-Transposed masked values with `mask=land.T` are likewise like `big.T`. See `clients1/13`, and tests/known_issues/test_masks.py.
+Transposed masked values with `mask=land.T` are likewise like `big.T`. See `clients1/13`, and tests/known_issues/test_values.py.
 Counting the mask's references does tell them from `big[1:-1]`, but not from right input; that trial is under `clients1/13` too.
 
 **Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py.

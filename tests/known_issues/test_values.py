@@ -84,6 +84,15 @@ def test_a_total_is_kept_at_a_rounded_rim():
     promised(abs(found.sum() - 2) < 1e-12, found.sum())
 
 
+@open_bug("values15/08")
+def test_a_polygon_takes_nothing_from_beyond_a_rounded_edge_with_other_corners():
+    lon = np.array([0, 0.8, 2])
+    source = KINDS["polygons"](lon, [0, 3], mask=None)
+    target = KINDS["polygons"](lon.astype("f4"), [1, 2], mask=None)
+    found, _ = read(couple(), source, target, np.ma.masked_equal([0.0, 1], 0))
+    promised(found.count() == 1, "it has its neighbour's value")
+
+
 @open_bug("methods/03")
 def test_a_reduced_grid_may_have_a_rank_whose_rows_line_up(start_run):
     run, (lon, lat) = run_of(start_run, '["t"]', 2), reduced_corners([8, 12, 20, 20, 20, 20])

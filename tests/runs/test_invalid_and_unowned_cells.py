@@ -1,4 +1,4 @@
-"""Open bugs of masks that two arrays share, and of cells that are invalid or unowned."""
+"""Cells that are invalid or unowned, or that a rounded edge cuts."""
 
 import numpy as np
 import xarray
@@ -7,7 +7,7 @@ from gridlink import ConfigError, Grid
 from tests.apps import test_archive_of_a_moving_coast as coast
 from tests.bindings.netcdf_files import dataset, grid_of
 from tests.bindings.test_arrays_as_meant import curvilinear, run_of
-from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.known_issues.verdict import outcome
 from tests.plan.exchange import couple
 from tests.plan.test_single_precision import KINDS, read
 from tests.runs.test_halo_owners import RUN, edited, exchange
@@ -17,7 +17,7 @@ from tests.runs.test_single_precision_seam import GRIDS
 
 def test_a_read_that_a_second_order_map_refused_has_one_order_at_all_ranks(story, tmp_path):
     halves = read_across_the_edit(story, tmp_path)
-    promised(len({np.ma.allclose(half[::2], half[1::2]) for half in halves}) == 1, halves)
+    assert len({np.ma.allclose(half[::2], half[1::2]) for half in halves}) == 1, halves
 
 
 def test_a_cell_of_own_corners_that_is_only_in_halos_is_refused(start_run):
@@ -31,14 +31,14 @@ def test_a_cell_of_own_corners_that_is_only_in_halos_is_refused(start_run):
     with west, east, run.join("b", grid=whole) as b:
         for a, columns in (west, 5), (east, 6):
             outcome(a.put, "out", 0, {"t": np.ones((4, columns))})
-        promised(isinstance(outcome(b.get, "in", 0), ConfigError), "its column is read as missing")
+        assert isinstance(outcome(b.get, "in", 0), ConfigError), "its column is read as missing"
 
 
 def test_halos_that_differ_from_their_owners_cells_can_be_redecomposed(story):
     run = story(RUN)
     before = exchange(run, ("oooH......", "..HooooH..", "......Hooo"))
     got = outcome(exchange, edited(run), ("ooH.......", ".HooooH...", ".....Hoooo"), t=1)
-    promised(got == before, got)
+    assert got == before, got
 
 
 def test_a_read_from_an_initial_file_is_filled_where_later_reads_are(start_run, tmp_path):
@@ -51,7 +51,7 @@ def test_a_read_from_an_initial_file_is_filled_where_later_reads_are(start_run, 
         inputs.in = {{ from = "a.out", lag = 1, fill = 7, initial = "{tmp_path}/first.nc" }}
     """)
     with run.join("a", grid=grid_of(4, mask=is_sea)), run.join("b", grid=grid_of(4)) as b:
-        promised(b.get("in", 0)["x"].count() == 8, "cells with no source are missing")
+        assert b.get("in", 0)["x"].count() == 8, "cells with no source are missing"
 
 
 def test_an_invalid_cell_is_missing_on_a_copy_of_its_grid_in_single_precision(start_run):
@@ -59,7 +59,7 @@ def test_an_invalid_cell_is_missing_on_a_copy_of_its_grid_in_single_precision(st
     double, single = (Grid.rectilinear(edges.astype(kind), [0, 1]) for kind in ("f8", "f4"))
     with run.join("a", grid=double) as a, run.join("b", grid=single) as b:
         a.put("out", 0, {"t": np.ma.masked_equal([[0.0, 1]], 0)})
-        promised(b.get("in", 0)["t"].count() == 1, "it has its neighbour's value")
+        assert b.get("in", 0)["t"].count() == 1, "it has its neighbour's value"
 
 
 def test_a_total_is_kept_across_a_seam_that_overlaps_by_rounding(start_run):
@@ -67,7 +67,7 @@ def test_a_total_is_kept_across_a_seam_that_overlaps_by_rounding(start_run):
     with run.join("a", grid=grid) as a, run.join("b", grid=grid) as b:
         a.put("out", 0, {"t": 1.0 * (grid.index == 0)})
         total = b.get("in", 0)["t"].sum()
-    promised(abs(total - 1) < 1e-12, total)
+    assert abs(total - 1) < 1e-12, total
 
 
 def test_a_polygon_with_other_corners_takes_just_its_overlap_beyond_a_rounded_edge(start_run):
@@ -77,23 +77,14 @@ def test_a_polygon_with_other_corners_takes_just_its_overlap_beyond_a_rounded_ed
     with run.join("a", grid=source) as a, run.join("b", grid=target) as b:
         a.put("out", 0, {"t": np.ma.masked_equal([[0.0, 1]], 0)})
         found, edge = b.get("in", 0).fraction("t").ravel(), float(np.float32(0.8))
-    promised(np.allclose(found, [1 - 0.8 / edge, 1], 0, 1e-11), found)
-
-
-@open_bug("values15/08")
-def test_a_polygon_takes_nothing_from_beyond_a_rounded_edge_with_other_corners():
-    lon = np.array([0, 0.8, 2])
-    source = KINDS["polygons"](lon, [0, 3], mask=None)
-    target = KINDS["polygons"](lon.astype("f4"), [1, 2], mask=None)
-    found, _ = read(couple(), source, target, np.ma.masked_equal([0.0, 1], 0))
-    promised(found.count() == 1, "it has its neighbour's value")
+    assert np.allclose(found, [1 - 0.8 / edge, 1], 0, 1e-11), found
 
 
 def test_a_fine_polygon_does_not_bear_its_sources_rounding_alone(east=280.11):
     source = Grid.rectilinear(np.array([279.1, 280.1, 281.1], "f4"), [0, 1])
     target = KINDS["polygons"]([280.09, 280.1, east], [0.5, 0.51], mask=None)
     found, _ = read(couple(normalize="cell"), source, target, np.ones(2))
-    promised(abs(found - 1).max() < np.spacing(np.float32(280)), found)
+    assert abs(found - 1).max() < np.spacing(np.float32(280)), found
 
 
 def test_a_fine_polygon_among_coarse_ones_does_not_bear_that_rounding_alone():
@@ -104,4 +95,4 @@ def test_an_archived_mean_has_the_cells_that_dried_during_it(start_run):
     run = start_run(coast.DAILY.replace('"1d", reduce', '"2d", reduce'), up=False)
     coast.one_day(run, coast.LAT >= 10), coast.one_day(run, coast.LAT >= 20)
     wet = xarray.load_dataset(run.dir / "archive/sea_2030-02-01.nc").v_fraction[0, :, 0].fillna(0)
-    promised(np.allclose(wet, [0, 0.5, 1, 1]), wet.values)
+    assert np.allclose(wet, [0, 0.5, 1, 1]), wet.values

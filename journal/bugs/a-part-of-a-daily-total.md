@@ -1,0 +1,13 @@
+# A quarter of a daily total is refused for a 6-hourly output
+
+Open. It is a needless refusal, with a remedy.
+
+**Found by** testing (by a model) of the refusal of totals over another period.
+
+**How it shows.** After `cdo -divc,4 -daysum`, the stand-in says that the variable is a sum over 1d.
+
+**Cause.** So its `cell_methods` and its bounds say. Only the history has the division, which could as well be one of units.
+
+**Not tried.** The refusal guards against putting four times the rain. Its remedies work: a rate, or the label `time: mean`.
+
+**Test.** An expected failure in tests/known_issues/test_blends_and_shares.py.
