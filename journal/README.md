@@ -199,3 +199,4 @@ describes today's system.
 | [step-rounds](paths/step-rounds.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |
 | [views-refused-by-a-search](paths/views-refused-by-a-search.patch) | [Arrays that share memory](bugs/clients1-13-out-arrays-share-memory.md) |
+| [one-mask-for-all-views](paths/one-mask-for-all-views.patch) | [A view of an array with no mask](bugs/core8-04-view-of-an-unmasked-array.md) |

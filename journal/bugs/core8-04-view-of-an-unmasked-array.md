@@ -19,3 +19,15 @@ As a ground for refusal, the same search would stop a model that keeps `inner = 
 
 **Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py.
 A refusal was then built, and undone: see `clients1/13`.
+
+**A fix that refuses nothing was built, and not kept** (paths/one-mask-for-all-views.patch). The first get into a part of a block
+of memory searched for all the masked arrays over it that had no mask, and gave them one between them. The expected failure then
+passed. But on real brokers two right programs went wrong in silence, and one became slow:
+
+| Program | Before | With it |
+| --- | --- | --- |
+| Keeps `-big` from between two gets into `big[1:-1]` | It stays as it was | It loses the later read's missing cell |
+| Wraps `raw[1:-1]` twice, and masks a cell in the first | The cell stays masked | A get into the second unmasks it |
+| Gets into a slice of a new array at each step | 1 ms of CPU a step | 15 ms, in a process that has loaded xarray |
+
+The first follows from any way of giving `big` a mask, since numpy shares that with `-big`.
