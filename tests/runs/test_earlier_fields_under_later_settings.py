@@ -216,7 +216,7 @@ def test_a_field_that_was_refused_from_the_start_goes_when_it_is_taken_out(story
     with pytest.raises(ConfigError, match="no total can be kept"):
         job(run, [0, 1], [0], target=OVERRUN)
     run.down(), resume(run, text(put, '["sst"]'))
-    assert job(run, [2], [1, 2], target=OVERRUN) == [{"sst": 300, "u": 1}, {"sst": 300}]
+    assert job(run, [2], [0, 1, 2], target=OVERRUN) == [{"sst": 300, "u": 1}] * 2 + [{"sst": 300}]
 
 
 def test_no_frame_of_a_merge_has_a_vector_in_only_some_parts(story):
