@@ -1,13 +1,19 @@
-"""Open bugs of an outside archive whose run may have gone on in a folder that is out of sight."""
+"""Open bugs of an outside archive or recording whose run may have gone on in a folder that is out of sight."""
 
 import tempfile
 from pathlib import Path
 
+from gridlink.wire.folder import RunFolder
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_follows_the_present_history import OCEAN, back_up
 from tests.apps.test_archive_histories import rewind
 from tests.apps.test_archive_that_nobody_goes_on_with import days, guest_job
-from tests.known_issues.verdict import open_bug, promised
+from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.runs.stories import pair
+from tests.runs.test_copy_on_another_file_system import recorded_job
+from tests.runs.test_recording_is_faithful import tape
+
+__all__ = ["tape"]
 
 
 @open_bug("archive-09-files-of-a-renamed-input")
@@ -24,3 +30,14 @@ def test_so_does_that_of_a_backup_from_before_the_last_job_that_wrote_there(star
     back_up(run, tmp_path), guest_job(run, range(4, 8), "--out", out)
     rewind(restore(run, tmp_path), "2d")
     promised((left := days(out, "ocean_surface")) == [0, 1], left)
+
+
+@open_bug("clients40/09")
+def test_a_backup_from_just_after_a_move_goes_on_with_its_recording(story, tape, tmp_path):
+    recorded_job(tape, run := story(pair()), 0)
+    run.dir = run.dir.rename(run.path / "control")
+    run.folder = RunFolder(run.dir)
+    back_up(run, tmp_path), recorded_job(tape, run, 10)
+    error = outcome(recorded_job, tape, restore(run, tmp_path), 10)
+    assert error is None or "a recording of another run" in str(error), error
+    promised(error is None, error)

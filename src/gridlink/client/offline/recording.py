@@ -170,7 +170,7 @@ def _times(coupling: Coupling) -> list[object]:
 
 def _taken(path: Path, whose: str) -> ConfigError:
     return ConfigError(
-        f"{path} holds a recording of {whose}. Remove it, or record into another folder."
+        f"{path} holds a recording of {whose}. Record into another folder, or move it away."
     )
 
 

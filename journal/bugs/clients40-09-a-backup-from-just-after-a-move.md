@@ -1,0 +1,20 @@
+# A backup from just after a move is restored as a copy (open)
+
+`clients40/09`
+
+**Found by** an independent tester (a model) of the clients and connectors. 0.6.0 has it too.
+
+**How it showed.** A stopped folder was renamed, backed up before its next job, and later restored. Its recording and its outside archive
+refused it as another run's. Nothing is lost, and a new folder for each lets it go on.
+
+**Cause.** The backup still names the old path and inode as its home. It is found under another name and inode on the same file system, which
+makes it a copy, with a new `run_id`.
+
+**No fix is possible from the folder.** No command runs between the move and the backup. So the restored folder is byte for byte a branch
+that was made with `cp -a` before the move, and whose original has gone on out of sight. Taking that for its original would move the
+original's valid days and frames. The hard link of archive/09 could show that the last writer is deleted, but a finished control's folder is
+deleted just as often, while its archive is kept.
+
+**Changed.** The refusal no longer advises removing the recording.
+
+**Test.** tests/known_issues/test_archives_out_of_reach.py, which is expected to fail.
