@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import even_job, job, restore, without_rank_1
 from tests.apps.test_archive_histories import (
@@ -68,6 +69,21 @@ def test_reads_that_outlive_a_rewind_are_written_again_as_they_were(start_run, t
     rewind(run, "4d")
     assert job(run, [4, 5], out, value=100) == [0, 0]
     assert means(out) == [2, 3, 104, 105]
+
+
+@pytest.mark.parametrize("lag", [1, 2])
+def test_nor_do_they_leave_when_a_backup_undoes_that_rewind(start_run, tmp_path, lag):
+    text = MEANS.replace('lag = "1d"', f'lag = "{lag}d"') + 'checkpoint_every = "2d"'
+    run, options = start_run(text, up=False), ("--out", out := tmp_path / "a")
+    daily_job(run, range(6), *options).result()
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    valid = means(out)
+    with run.up().join("ocean", grid=NORTHERN) as ocean:
+        ocean.checkpoint(6 * DAY)
+    run.down(), rewind(run, "6d")
+    daily_job(run, [6, 7], *options, value=100).result()
+    said = daily_job(restore(run, tmp_path), [6, 7], *options).result()
+    assert means(out)[: len(valid)] == valid, said
 
 
 def test_a_day_that_is_made_again_gets_the_cells_of_a_rank_over_land(start_run, tmp_path):

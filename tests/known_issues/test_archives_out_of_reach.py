@@ -1,4 +1,4 @@
-"""Open bugs of an outside archive or recording whose run may have gone on in a folder that is out of sight."""
+"""Open bugs of archives and recordings whose run may have gone on in a folder out of sight."""
 
 import tempfile
 from pathlib import Path

@@ -190,7 +190,7 @@ class InputWriter:
         """Of the read's file, and of the month's that it completes. Repeating this is harmless."""
         if self._found and order(self._found[-1]) >= order(self._place.file_of(t)):
             self._place.refuse_a_twins()
-        self._place.enter(t, frame.repeated, is_past)
+        self._place.enter(t, frame.repeated, is_past, self._outlived_a_rewind(t))
         own, *others = self.shares.bands
         parts = [self._part(t, own, frame), *(self._part(t, band, None) for band in others)]
         return [p for step, _ in parts for p in step], [p for _, month in parts for p in month]

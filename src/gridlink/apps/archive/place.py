@@ -65,6 +65,8 @@ class Place:
         self.content, self.format = content, format
         self._first: int | None = None
         """The first read that this life has added to the archive."""
+        self._found: list[str] = []
+        """The files that were there as this life began, from its first read on."""
         self.spare: Path | None = None
         """Where the run's folder has the monthly totals too, so that a backup has its own."""
         self._open(out)
@@ -247,8 +249,11 @@ class Place:
         if self._signatures.are_a_twins():
             raise self._another_runs()
 
-    def enter(self, t: int, repeated: bool, is_past: bool = False) -> None:
-        """Before this rank writes anything of that read, which `is_past` for some other rank."""
+    def enter(self, t: int, repeated: bool, is_past: bool, has_outlived: bool) -> None:
+        """Before this rank writes anything of that read, which `is_past` for some other rank.
+
+        One that `has_outlived` a rewind is the earlier history's too, so this life adds nothing.
+        """
         self.check()
         if not self._writers.enter(self._writers.run, t, repeated):
             raise self._another_runs()
@@ -259,8 +264,11 @@ class Place:
             is_open = ends_are_open(self.coupling)
             self._writers.describe(self.handle.folder_id, self.handle.path.resolve(), is_open)
             self._signatures.sign()
-            is_past |= (self.is_guest or repeated) and self.file_of(t) in self.steps.names()
+            self._found = self.steps.names(self.file_of(t))
+            is_past |= (self.is_guest or repeated) and self.file_of(t) in self._found
             self._first = t + self.coupling.input.every if is_past else t
+        if has_outlived and self._first == t and self.file_of(t) in self._found:
+            self._first = t + self.coupling.input.every
         self._signatures.note(self._first, t)
 
     def keep_form(self) -> None:
