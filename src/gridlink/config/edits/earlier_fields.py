@@ -117,6 +117,7 @@ def with_versions(
                 now.input,
                 first_read=was.input.first_read,
                 resumes_at=was.input.resumes_at,
+                repeats_from=was.input.repeats_from,
                 unhad=was.input.unhad,
                 versions=tuple(each[k] for each in kept) or UNSET,
                 original=was.input.original or replace(was.input, **EDIT_MARKS),

@@ -46,6 +46,7 @@ def _at_cut(part: Coupling, whole: Coupling, cut: int) -> InputSpec:
         windows=read.windows and tuple(each for each in read.windows if each[0] < unsaved),
         seams=tuple(seams) or UNSET,
         resumes_at=read.resumes_at if cut > part.output.begin else UNSET,
+        repeats_from=read.repeats_from if cut > part.output.begin else UNSET,
         unhad=read.unhad and min(read.unhad, cut),
     )
 

@@ -50,7 +50,8 @@ class Edit:
         self._cuts = sorted({*view.cuts()} - stored_run.lacking_cuts())
         self._level = level = Level(stored_run, run, not joins.cells, same_masks=not any(joins))
         self._retiming = Retiming(level, edited(level.stored, run, progress(level)))
-        self.gaps, wired = self._retiming.gaps, couplings(self._retiming.run.components)
+        marked = with_inputs(self._retiming.run, self._with_first_repeat)
+        self.gaps, wired = self._retiming.gaps, couplings(marked.components)
         self.detached = {name for name in level.known if view.components[name].detached}
         for key in sorted(wired.keys() - couplings(view.spec.components).keys()):
             if (name := wired[key].consumer) in self.detached:
@@ -62,10 +63,17 @@ class Edit:
             for key, old in level.inputs.items()
             if key in wired and (self._retiming.origins.get(key, True) or wired[key].input.windows)
         }
-        self.run = with_inputs(
-            self._retiming.run, lambda c, name, read: self._with_seams(wired[f"{c}.{name}"], read)
-        )
+        self.run = with_inputs(marked, lambda c, n, read: self._with_seams(wired[f"{c}.{n}"], read))
         """It says when each of its edits takes effect."""
+
+    def _with_first_repeat(self, name: str, _: str, read: InputSpec) -> InputSpec:
+        """A reader that gains checkpoints may have made reads whose puts were then released."""
+        level, spec = self._level, self._level.run.components[name]
+        olds = [each for each in level.inputs.values() if each.consumer == name]
+        if not (olds and spec.checkpoint_every) or spec.outputs or olds[0].checkpoint_every:
+            return read
+        time = min(level.goes_on[name], *(each.first_forgotten(level.time) for each in olds))
+        return replace(read, repeats_from=time if time > level.time else UNSET)
 
     def _kept(self, old: Coupling, new: Coupling) -> KeptFeed:
         stored_run, unedited = self._stored_run, self._unedited[old.key]

@@ -3,10 +3,12 @@
 A producer rank keeps a step only for the ranks that need it, or for a cut.
 """
 
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import pairwise
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridlink.broker.state import cuts
 from gridlink.broker.state.rank_state import Retention
@@ -30,6 +32,8 @@ def kept_feed(level: Level, old: Coupling, new: Coupling, reweighted: bool) -> K
     """
     unput, reads = level.puts[old.producer][old.input.output], level.reads[old.key]
     unsaved, feeds = old.first_from(unput), _at_common_step(level, old, unput)
+    if new.checkpoint_every and not old.checkpoint_every:
+        _copy_for_a_restart(old, new, feeds.values(), level.time, unput)
     whole = {rank: min(max(f.floor, f.whole_from), unsaved) for rank, f in feeds.items()}
     whole_from = max(whole.values(), default=0)
     floors = {rank: feed.floor for rank, feed in feeds.items()}
@@ -81,6 +85,18 @@ def _at_common_step(level: Level, coupling: Coupling, unput: int) -> dict[int, R
         if grid and len(cells[rank].rows(coupling.output.grid, True)):
             found[rank] = stream.feeds[key]
     return found
+
+
+def _copy_for_a_restart(
+    old: Coupling, new: Coupling, feeds: Iterable[Retention], cut: int, unput: int
+) -> None:
+    """With checkpoints, a rewind repeats reads whose puts it keeps, so the cut needs those too."""
+    read = replace(old.input, repeats_from=new.input.repeats_from)
+    repeating = replace(old, input=read, checkpoint_every=new.checkpoint_every)
+    for feed in feeds if cuts.first_put(old, cut) == unput else ():
+        feed.cuts.pop(unput, None)
+        if copy := cuts.at_cut(feed, repeating, cut):
+            feed.cuts[unput] = copy
 
 
 def _require(level: Level, old: Coupling, first: int) -> int:

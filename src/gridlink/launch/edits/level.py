@@ -290,13 +290,19 @@ class Level:
             return next((t for t in whole.initial_reads if t >= start), unread)
         return unread
 
+    def _is_apart(self, name: str) -> bool:
+        """Whether it is a reader that an edit gave checkpoints, and has yet to come to a cut."""
+        view, spec = self._view, self._view.specs[name]
+        is_ahead = view.last_cut() < self.goes_on[name] == view.components[name].inherited
+        return spec.restarts_at_cut and not spec.outputs and (is_ahead or view.is_behind_edit(name))
+
     def _time(self) -> int:
         view, specs = self._view, self.run.components
         active = [n for n in self.known if specs[n].outputs or not view.components[n].detached]
         restarts = {
             self.goes_on[name]: name
             for name in active
-            if view.specs[name].checkpoint_every
+            if (view.specs[name].checkpoint_every and not self._is_apart(name))
             or (specs[name].checkpoint_every and self.puts[name])
         }
         if self.run.rewinds_by_itself and len(restarts) > 1:

@@ -1,0 +1,103 @@
+"""A reader that an edit gives checkpoints may be anywhere, and the run can go back to its cut."""
+
+import pytest
+
+from tests.harness import cli, wait_until
+from tests.launch.test_what_counts_as_finished import job, write
+from tests.runs.stories import model, put, values
+from tests.runs.test_edits import edit
+
+MEAN = {"ocean": {"every": 20, "reduce": "mean", "lag": 10}}
+OCEAN = """
+with join() as link:
+    for t in link.times(10):
+        if t == 40 and once("crashed"):
+            os.kill(os.getpid(), signal.SIGKILL)
+        link.put("out", t, {"x": [float(t)]})
+        if link.checkpoint_due(t + 10):
+            link.checkpoint(t + 10)
+"""
+
+
+def run_file(**archiver):
+    text = 'run = { start = "2030-01-01", end = 80 }\nstorage.recover = "together"\n'
+    text += model("ocean", puts=True, command="python ocean.py", checkpoint_every=20)
+    return text + model("archiver", reads=MEAN, command="gridlink archive", **archiver)
+
+
+def test_a_job_outlives_a_crash_before_the_archivers_first_checkpoint(start_run):
+    write(run := start_run(run_file(), up=False), ocean=OCEAN)
+    assert job(run, "--for", "40").wait() == 75
+    command = job(edit(run, run_file(checkpoint_every=20)))
+    command.result()
+    assert (run.path / "crashed").exists()
+
+
+def logged(input, **log):
+    text = 'storage.recover = "together"\n' + model("ocean", puts=True, checkpoint_every=20)
+    reads = {"ocean": input | {"max_behind": 9}}
+    return text + model("log", reads=reads, command="gridlink archive", **log)
+
+
+def gets(link, start, end):
+    times = [t for t in range(start, end, 10) if link.due("ocean", t)]
+    for t in times:
+        frame = link.get("ocean", t, timeout=20)
+        assert frame["x"].data == pytest.approx(values(sum(frame.window) / 2))
+    return times
+
+
+def give_checkpoints(story, input, stop):
+    """The ocean is at 40, and the log has made its reads before `stop`. Gives those too."""
+    run = story(logged(input))
+    with run.link("ocean") as ocean, run.link("log") as log:
+        put(ocean, 0, 10), ocean.checkpoint(20), put(ocean, 20, 30), ocean.checkpoint(40)
+        got = gets(log, 0, stop)
+    run.down()
+    return edit(run, logged(input, checkpoint_every=20)).up(), got
+
+
+def rewind(run, cut):
+    done = cli("rewind", "--dir", run.dir, "--to", str(cut))
+    assert not done.returncode, done.stderr
+
+
+LAGGED = {"lag": 20}
+STOPS = [(MEAN["ocean"], stop) for stop in (20, 40, 60)] + [({}, 30), ({}, 40)]
+STOPS += [(LAGGED, stop) for stop in (30, 40, 50, 60)]
+
+
+@pytest.mark.parametrize("reads_on", [False, True])
+@pytest.mark.parametrize(("input", "stop"), STOPS)
+def test_a_rewind_to_the_edit_leaves_it_every_later_read(story, input, stop, reads_on):
+    run, got = give_checkpoints(story, input, stop)
+    with run.link("ocean") as ocean, run.link("log") as log:
+        begin = log.restart_time
+        put(ocean, 40, 50), gets(log, begin, 60 * reads_on), put(ocean, 60)
+    rewind(run, 40)
+    with run.link("ocean") as ocean, run.link("log") as log:
+        assert (ocean.restart_time, log.restart_time) == (40, begin)
+        put(ocean, 40, 50), ocean.checkpoint(60), put(ocean, 60, 70)
+        assert got + gets(log, begin, 80) == [t for t in range(0, 80, 10) if log.due("ocean", t)]
+
+
+@pytest.mark.parametrize("stop", [30, 60])
+def test_the_run_can_be_edited_again_after_that_rewind(story, stop):
+    run, _ = give_checkpoints(story, LAGGED, stop)
+    for text in logged(LAGGED, checkpoint_every=40), None:
+        with run.link("ocean") as ocean, run.link("log") as log:
+            assert (ocean.restart_time, log.restart_time) == (40, stop)
+            put(ocean, 40, 50), gets(log, stop, 70)
+        rewind(run, 40)
+        if text:
+            run.down(), edit(run, text).up()
+
+
+def test_a_rewind_to_the_beginning_takes_it_along(story):
+    run, _ = give_checkpoints(story, LAGGED, 60)
+    with run.link("ocean") as ocean, run.link("log"):
+        put(ocean, 40)
+    rewind(run, 0)
+    with run.link("ocean") as ocean, run.link("log") as log:
+        put(ocean, 0, 10), ocean.checkpoint(20), log.checkpoint(20), gets(log, 20, 40)
+        wait_until(lambda: log.restart_time == 20)
