@@ -13,6 +13,7 @@ from math import inf
 from tests.simulator import (
     backlogs,
     between,
+    chains,
     leaving,
     months,
     nemesis,
@@ -33,6 +34,7 @@ KINDS = {
     "months": "checkpoints, windows and lags are months",
     "behind": "backlogs are copied slowly, behind the puts",
     "between": "the ocean puts seldom, and is read between its puts",
+    "chained": "as between, in jobs that may end between two puts",
     "leaving": "the models recover together, while a reader detaches and a guest reads",
 }
 MIX = [
@@ -61,6 +63,7 @@ def simulate(kinds, seed, trace=None):
     source = months if "months" in kinds else source
     source = backlogs if "behind" in kinds else source
     source = between if "between" in kinds else source
+    source = chains if "chained" in kinds else source
     source = leaving if "leaving" in kinds else source
     return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 

@@ -118,10 +118,13 @@ class Inexact(Rank):
         return link
 
     def _step_through(self):
+        self._steps(self._world.scenario.steps)
+
+    def _steps(self, end):
         link, scenario, every = self.link, self._world.scenario, self._spec.checkpoint_every
         start = link.restart_time
         firsts = {n: start if every else self._call(link.next_time, n) for n in self._spec.inputs}
-        for time in range(start, scenario.steps):
+        for time in range(start, end):
             if every and time % every == 0 and time > start:
                 self._checkpoint(time)
             self._perhaps_redeem()
@@ -180,10 +183,14 @@ class Supervised(World):
             self.abandoned = history  # as the next job would
         return finished and self.abandoned < history and self.whole()
 
+    @property
+    def end(self):
+        return self.scenario.steps
+
     def finish(self, seconds=200):
         super().finish(seconds)
         if not self.beyond:
-            self.referee.require_every_read(self.scenario.steps, self.records("run").run.rewinds)
+            self.referee.require_every_read(self.end, self.records("run").run.rewinds)
 
     def entitled(self, rank, error):
         """No fault of one broker, and none of the archiver, may cost a rollback."""
