@@ -74,12 +74,18 @@ def test_an_unused_seed_keeps_nothing_of_a_leftover_disks_seating():
 
 
 @pytest.mark.parametrize("votes", [True, False])
-def test_a_voter_yields_to_hearsay_only_for_want_of_a_quorum(votes):
-    hearsay = told(me := seed(1), FIRST)
+def test_a_voter_takes_a_new_tenure_on_hearsay_only_for_want_of_a_quorum(votes):
+    hearsay = told(me := seed(1), again := FIRST.giving({1: None}, "ours"))
     assert hearsay.own.seating == Seating()
     hearsay.review(me, votes, PATIENCE)
     hearsay.review(me, False, 9 * PATIENCE)
-    assert hearsay.own.seating == (Seating() if votes else FIRST)
+    assert hearsay.own.seating == (Seating() if votes else again)
+
+
+def test_a_voter_that_would_have_no_seat_yields_to_no_silence():
+    hearsay = told(me := seed(1), FIRST)
+    hearsay.review(me, False, 9 * PATIENCE)
+    assert (hearsay.own.seating, hearsay.withstood) == (Seating(), "there")
 
 
 def test_a_voter_whose_seat_would_stay_yields_to_no_silence():

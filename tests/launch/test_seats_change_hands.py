@@ -131,6 +131,20 @@ def test_a_voter_of_an_undone_job_does_not_undo_the_restore(start_run, is_alone)
     assert restart_of(job) == (10, 10)
 
 
+def test_restored_voters_that_come_one_by_one_keep_their_disks_beside_a_leftover(start_run):
+    job, seeds = restored(start_run, ["m0", "m1"]), free_seeds()
+    start(job.run, seeds, 4)
+    first = start(job.run, seeds, 0)
+    wait_until(lambda: re.search("as after a restore|no longer a voter", first.output))
+    assert "no longer a voter" not in first.output
+    start(job.run, seeds, 1)
+    wait_until(lambda: "serving" in first.output)
+    last = start(job.run, seeds, 2)
+    wait_until(lambda: job.folder.card("m2").pid == last.pid)
+    assert voters(job.folder.path) == {"m0", "m1", "m2"}
+    assert restart_of(job) == (10, 10)
+
+
 def outvoted(job, seeds):
     """Two voters of the undone job, and the restored one that they have taken for an old disk."""
     brokers = [start(job.run, seeds, index) for index in (2, 3, 4)]

@@ -6,6 +6,7 @@ always used for addresses, but a voter with records yields to it only for want o
 
 One whose seat would stay never does. A newcomer votes only once both that stay have the new seating
 on disk. So either it has no vote to offer, or this disk has been restored from before the move.
+Nor does one that would have no seat: it could help no quorum, and a restore may need its disk.
 
 So, too, only one voter of a seating can have missed its end, and one more may have an old disk. If
 all three still have it, the run has been restored, and a later seating is of a job that was undone.
@@ -86,7 +87,7 @@ class Hearsay:
         elif now - self._heard_at[new.key] >= PATIENCE and votes:
             self._disproved.add(new.key)
         elif now - self._heard_at[new.key] >= PATIENCE:
-            if old.tenure(me.voter) != new.tenure(me.voter):
+            if new.tenure(me.voter) not in (None, old.tenure(me.voter)):
                 self._adopt(self.latest, firmly=True)
             else:
                 self.withstood = self.latest.origin
