@@ -1,7 +1,9 @@
 from gridlink import GridlinkError
+from gridlink.launch.rewind import rewind
 from tests.harness import wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import test_backups_of_many_moments as backups
+from tests.runs import test_copies_across_jobs as across
 from tests.runs.stories import exchange, pair
 
 
@@ -24,4 +26,13 @@ def test_a_copy_that_cannot_rewind_goes_on_though_a_whole_shard_is_from_after_a_
         (data.parent / name).rename(data / name)
     found = outcome(backups.goes_on_from, backups.restore(run))
     assert not isinstance(found, GridlinkError) or "records are older" in str(found)
+    promised(not isinstance(found, GridlinkError), found)
+
+
+@open_bug("tools40/02")
+def test_a_copy_goes_on_though_a_runs_first_job_ended_between_its_records_and_their_log(story):
+    run = story(pair(backups.CUTS, backups.CUTS))
+    across.job(run, 40, ["cluster.sqlite", "run.json", "token"])
+    backups.copy(run, *backups.STEPS, "stopped")
+    found = outcome(rewind, backups.restore(run).folder, 40)
     promised(not isinstance(found, GridlinkError), found)

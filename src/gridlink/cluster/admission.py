@@ -110,8 +110,8 @@ def witness(view: ClusterMetadata, shard: str) -> Witnessed:
     ahead = {name: r.put_through for name, r in records if r.put_through is not None}
     taken = {name: (r.checkpoint, r.cuts) for name, r in records if r.checkpoint > r.inherited}
     run, jobs = view.run, view.placements[shard].jobs if shard in view.placements else ()
-    job = jobs[-1] if jobs else None
-    return Witnessed(run.generation, run.history, run.stopping, taken, job, ahead)
+    job, edits = jobs[-1] if jobs else None, view.spec.edits or 0
+    return Witnessed(run.generation, run.history, run.stopping, taken, job, ahead, edits)
 
 
 def with_job(placement: Placement, life: int) -> Placement:

@@ -11,7 +11,7 @@ from gridlink.launch import local, locks, map_digests
 from gridlink.launch.edits.draft import Edit, Joins
 from gridlink.launch.edits.earlier_states import holder_of, require_room
 from gridlink.launch.edits.handover import complete, edit_of, hand_over
-from gridlink.launch.edits.live_copy import give_up_later_steps
+from gridlink.launch.edits.live_copy import give_up_later_steps, take_up_later_jobs
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
 from gridlink.launch.ownership import require_own
@@ -35,8 +35,14 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
             _require_store(folder)
         require_own(folder)
         complete(folder)
-        old = give_up_later_steps(stored_run := StoredRun(folder))
+        is_of_two_jobs = take_up_later_jobs(stored_run := StoredRun(folder))
+        old = give_up_later_steps(stored_run)
         cut = _choose(stored_run, wanted)
+        if is_of_two_jobs and wanted is None:
+            raise ConfigError(
+                "The coordinator's records are older than the steps here, as in a copy of a live "
+                f"run. To go on from the last cut that those steps reach, add --to {cut}."
+            )
         if old and wanted is None:
             raise ConfigError(
                 f"The last steps of the ranks on {min(old)} are on no disk here, as in a copy of a "

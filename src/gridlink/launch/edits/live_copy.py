@@ -7,7 +7,13 @@ from tempfile import mkdtemp
 
 from msgspec.structs import replace
 
-from gridlink.cluster.admission import caught_up, lacks_stop, why_undone
+from gridlink.cluster.admission import (
+    caught_up,
+    lacks_stop,
+    records_older_than,
+    why_later,
+    why_undone,
+)
 from gridlink.cluster.rewinding import choose_cut, refuse_lost, time_text
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
@@ -27,8 +33,17 @@ def reconcile(folder: RunFolder) -> None:
     if not was_copied(folder, folder.store_file):  # Opening the store would renew its date.
         return
     require_own(folder)
-    with suppress(ConfigError):  # The brokers then say what is wrong.
+    try:
         view = (stored_run := StoredRun(folder)).view
+        has_later_jobs = bool(_later_jobs(stored_run))
+    except ConfigError:  # The brokers then say what is wrong, here and below.
+        return
+    if has_later_jobs:
+        raise ConfigError(
+            f"In {folder.path}, {records_older_than(folder.data_dir(''))} If it is a copy that was "
+            "made while one job ended or the next began, use `gridlink rewind`."
+        )
+    with suppress(ConfigError):
         # The file alone may be left from an earlier backup, or from a `down` given to the copy.
         if folder.stopped_file.exists() and view.run.stopping:
             return
@@ -43,7 +58,47 @@ def reconcile(folder: RunFolder) -> None:
                     raise
                 _set_aside(folder, late)
                 return reconcile(folder)
+        stored_run.mend_lives()
         stored_run.store(cut)
+
+
+def take_up_later_jobs(stored_run: StoredRun) -> bool:
+    """For a rewind of a copy: puts on record the jobs that only its disks know of, if any.
+
+    No start does this by itself, since a restored backup beside a later job's disks looks the same.
+    """
+    view = stored_run.view
+    if not (was_copied(stored_run.folder) and (later := _later_jobs(stored_run))):
+        return False
+    for shard, jobs in later.items():
+        old, last = view.placements[shard], max(jobs)[0]
+        new = replace(old, generation=last, complete_in=last, acked=(0, 0), closed_at=NEVER)
+        stored_run.mend(f"placement/{shard}", replace(new, jobs=tuple(sorted({*old.jobs, *jobs}))))
+        if last > view.run.generation:
+            stored_run.mend("run", replace(view.run, generation=last, stopping=False, job=None))
+    _catch_up(stored_run)
+    _recall_cuts(stored_run)
+    stored_run.mend_lives()
+    return True
+
+
+def _later_jobs(stored_run: StoredRun) -> dict[str, set[tuple[int, int]]]:
+    """By shard, as in `Placement.jobs`. None, unless they just went on from what is on record."""
+    view, found = stored_run.view, dict[str, set[tuple[int, int]]]()
+    if any(view.components[name].registration != "sealed" for name in view.spec.components):
+        return {}
+    for _, shard, disk in stored_run.disk_states():
+        placement, heard = view.placements[shard], disk.witnessed
+        is_later = why_later({shard: disk.log_index[0]}, view.placements, "")
+        if not is_later or disk.generation <= placement.complete_in:
+            continue
+        if not (placement.complete and heard and heard.job and heard.job[0] == disk.generation):
+            return {}
+        (jobs := found.setdefault(shard, set())).add(heard.job)
+        are_rivals = len(dict(known := {*placement.jobs, *jobs})) < len(known)
+        if are_rivals or (heard.history, heard.edits) != (view.run.history, stored_run.edits):
+            return {}
+    return found
 
 
 def give_up_later_steps(stored_run: StoredRun) -> list[str]:

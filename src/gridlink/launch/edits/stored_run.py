@@ -74,9 +74,12 @@ class StoredRun:
         self._as_edited = stored_run_spec(folder, records.get)
         self.view = ClusterMetadata(self._as_edited)
         self.view.apply(records)
-        components = (value for key, value in records.items() if key.startswith("ranks/"))
-        lives = (max(msgspec.msgpack.decode(value, type=Ranks).lives) for value in components)
-        self.last_life = max(lives, default=0)
+        self._registered = {
+            key.removeprefix("ranks/"): msgspec.msgpack.decode(value, type=Ranks)
+            for key, value in records.items()
+            if key.startswith("ranks/")
+        }
+        self.last_life = max((max(each.lives) for each in self._registered.values()), default=0)
         self.edits = self.view.spec.edits or 0
         self.epochs = {shard: each.epoch for shard, each in self.view.placements.items()}
         self.states: dict[str, ShardState] = {}
@@ -197,6 +200,15 @@ class StoredRun:
         """In memory, until `store`."""
         self._mended[key] = record
         self.view.set(key, record)
+
+    def mend_lives(self) -> None:
+        """A life whose number a shard has had before would be turned away. It reads no steps."""
+        for log in filter(None, self._newest_logs().values()):
+            for name, rank, member in self._replayed(log).everyone():
+                ranks = self._registered.get(name)
+                if ranks and rank < len(ranks.lives) and member.life > ranks.lives[rank]:
+                    ranks.lives[rank] = member.life
+                    self._mended[f"ranks/{name}"] = ranks
 
     def gaps(self) -> set[Gap]:
         """Of the newest copy of each shard. It reads no steps."""

@@ -1,0 +1,95 @@
+"""A slow copy of a live run may have the records of one job, and the steps of a later one."""
+
+import pytest
+
+from gridlink import ConfigError
+from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.launch.rewind import rewind
+from tests.runs.stories import exchange, pair
+from tests.runs.test_backups_of_many_moments import (
+    CUTS,
+    RECORDS,
+    STEPS,
+    copy,
+    copy_live,
+    goes_on_from,
+    restore,
+)
+from tests.runs.test_reads_that_an_edit_owes import edit
+
+
+def job(run, cut, copied=None):
+    """Each rank has several lives."""
+    for _ in range(3):
+        run.link("ocean").close()
+    with run.link("ocean") as ocean, run.link("air") as air:
+        exchange(ocean, air, *range(ocean.restart_time, cut, 10))
+        ocean.checkpoint(cut), air.checkpoint(cut)
+        if copied:
+            copy_live(run, copied)
+    run.down()
+
+
+def copy_without_the_log(run):
+    """The job ends between the two files, and its stop empties the log."""
+    job(run, 40)
+    job(run.up(), 80, ["cluster.sqlite", "run.json", "token"])
+    copy(run, *STEPS, "stopped")
+
+
+def copy_into_the_next_job(run):
+    job(run, 40, RECORDS)
+    job(run.up(), 80, STEPS)
+
+
+def copy_over_many_jobs(run):
+    job(run, 40, RECORDS)
+    job(run.up(), 80), job(run.up(), 120), job(run.up(), 160)
+    copy(run, *STEPS, "stopped")
+
+
+@pytest.mark.parametrize("machines", [False, True], ids=["synced", "in memory"])
+@pytest.mark.parametrize(
+    ("back_up", "cut"),
+    [(copy_without_the_log, 80), (copy_into_the_next_job, 40), (copy_over_many_jobs, 160)],
+)
+def test_it_goes_on_from_the_cut_that_its_user_names(story, back_up, cut, machines):
+    back_up(run := story(pair(CUTS, CUTS), brokers=3, simulate_machines=machines))
+    before = StoredRun(restore(run).folder).view.run
+    with pytest.raises(ConfigError, match=r"records are older .* `gridlink rewind`"):
+        run.up()
+    with pytest.raises(ConfigError, match="add --to") as refusal:
+        rewind(run.folder, None)
+    assert int(str(refusal.value).split()[-1].rstrip(".")) >= cut
+    assert StoredRun(run.folder).view.run == before
+    rewind(run.folder, cut)
+    with run.up().link("ocean") as ocean:
+        assert ocean.restart_time == cut
+    job(run, cut + 40)
+
+
+def edited(run):
+    edit(run, pair(CUTS, CUTS, delivery="bundled"))
+
+
+def rewound(run):
+    rewind(run.folder, 0), run.up()
+
+
+@pytest.mark.parametrize("change", [edited, rewound])
+def test_not_if_the_run_was_edited_or_rewound_meanwhile(story, change):
+    job(run := story(pair(CUTS, CUTS)), 40, RECORDS)
+    change(run), job(run, 80)
+    copy(run, *STEPS, "stopped")
+    with pytest.raises(ConfigError, match="records are older"):
+        rewind(restore(run).folder, 80)
+
+
+def test_ranks_that_started_again_while_one_job_was_copied_can_join(story):
+    run = story(pair(CUTS, CUTS))
+    with run.link("ocean") as ocean, run.link("air") as air:
+        exchange(ocean, air, 0, 10, 20, 30)
+        ocean.checkpoint(40), air.checkpoint(40)
+        copy_live(run, RECORDS)
+    job(run, 80, STEPS)
+    assert goes_on_from(restore(run)) == 80
