@@ -189,6 +189,7 @@ describes today's system.
 | [polygons-onto-lines](paths/polygons-onto-lines.patch) | [Edges that differ by single precision](single-precision-edges.md) |
 | [prefetch-the-interpreter](paths/prefetch-the-interpreter.patch) | [Rebuilding the step](the-step.md) |
 | [put-with-fewer-calls](paths/put-with-fewer-calls.patch) | [One commit for both gets](one-commit-for-gets.md) |
+| [puts-wait-for-any-mark-keeper](paths/puts-wait-for-any-mark-keeper.patch) | [An old disk beside an unreadable log](bugs/copies2-04-old-disk-beside-an-unreadable-one.md) |
 | [ranks-apart-after-any-edit](paths/ranks-apart-after-any-edit.patch) | [A rewind to an edit's cut gave a reader's faster rank its finished reads again](bugs/edits21-10-rewind-to-an-edit-repeats-reads.md) |
 | [records-due-by-their-age](paths/records-due-by-their-age.patch) | [A stale record](bugs/values5-06-stale-record-for-days.md) |
 | [reduced-by-the-grids-size](paths/reduced-by-the-grids-size.patch) | [A reduced grid is refused if one rank's rows all line up](bugs/methods-03-reduced-grid-in-bands.md) |

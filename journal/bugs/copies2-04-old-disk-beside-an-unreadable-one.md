@@ -50,6 +50,18 @@ At first keepers were chosen only with an epoch. An independent tester (a model)
 What is left then is byte for byte what one lost disk and a slightly earlier power cut leave, and that must recover by
 itself. `tests/known_issues/test_disks.py` has that case.
 
+**A further attempt** let a put go on only once the coordinator had found no fit keeper
+([the patch](../paths/puts-wait-for-any-mark-keeper.patch)). The expected failure then passed, and so did the 32 other tests of old disks. It
+was not kept, for two reasons, both seen with three real brokers:
+
+- One fault ended the run. With a third broker that ran but could not write its mark, a put raised `NotSaved`, though both holders were sound.
+- The loss remained. With the third broker killed, the run went on from t=20 in place of t=30, as it does without the patch.
+
+Whatever the rule, a run must go on with two brokers, so some puts are on two disks only. Put one of those back by a second and wipe the other, and no
+byte of such a put is left anywhere. The coordinator could note that puts go unmarked, and refuse a lone copy afterwards. That would refuse
+every sound lone copy too, which is the far commoner case. A wrong guess: that a cut link between near and its keepers would hold the puts.
+In the simulator they went on.
+
 **Cost of the holders' marks.** For each synced write, one small message and one write to the page cache on each holder, which no put waits for. One
 more sync a second for each busy shard, and one write to the store every 5 s. Placements have two more optional fields.
 
