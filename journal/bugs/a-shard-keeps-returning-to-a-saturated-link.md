@@ -20,6 +20,14 @@ failover of a machine that was paused twice and then dies, from about 1.5 to 16 
 Two earlier forms did less: without the allowance for quarrels, and with a window of 15 s, which silences 15 to 26 s apart passed by. At 1.5 and
 4 Mbit/s, the unchanged program moved no shard, and the put took 22 and 8 s.
 
+A second fix was [built](../paths/no-return-to-an-unsteady-broker.patch), which delays no failover: a broker that has come back from three silences
+gets no shard, even its own, until it has been steady for five minutes. In the same setting, over seven minutes, the shard reached epochs 31 and 36 with it, and 35 and 19
+without. The put returned in none of the four, and with `lost` at 8 s it still raised `NotSaved`. So it was left out. The logs showed two things:
+
+- Most moves came of holders that "cannot reach each other", and not of silences. The shard went home again about 15 s after each.
+- In two runs, one with the fix and one without, the shard stayed for four minutes or more, and the put still did not return. So the moves are not the whole cause.
+  In a shorter run, a closed connection still held 0.4 MB in the kernel, which shared the link with the put's new one.
+
 **Test.** tests/known_issues/test_saturated_links.py shows the moves alone, with silences that it injects.
 
 **What failed.** Showing the put's wait in the simulator, by a slow link alone, and with late messages, repeated suspicions
