@@ -12,12 +12,17 @@ checkpoint. Nothing was lost. 0.6.0 has this too.
 **Fix.** The checkpoints of a component with no outputs do without a rank that has detached and closed. That rank keeps its
 last one as its own `restart_time`. [Ranks that leave](../ranks-that-leave.md) has the design, and `protocol/leaving.m` the model.
 
-**Cost.** One more sync at such a rank's close. If it closed with reads after its last checkpoint, a restart finds those
-reads gone, and gets `StepReleased`. `gridlink run` goes on without a rank that it started by itself, but under `mpirun` that
-error ends the job.
+**Cost.** One more sync at such a rank's close.
+
+**Open.** If it closed with reads after its last checkpoint, a restart finds those reads gone, and gets `StepReleased`. `gridlink run`
+goes on without a rank that it started by itself, but under `mpirun` that error ends the job. A producer keeps its steps from one
+floor on, so it cannot keep those few alone. tests/known_issues/test_ranks_that_leave_without_a_checkpoint.py has the expected failure.
 
 **Test.** tests/runs/test_ranks_that_detach_alone.py, whose first test was an expected failure, and the seeds 194, 212, 215 and
 259 in tests/simulator/test_leaving.py.
 
-**Wrong guess.** Those seeds hung for a second reason too. The simulated rank did not close when its plan said so, but waited for its
+**Wrong guesses.** I took it that `gridlink run` already did without a restarted rank that finds its reads gone. It did so only
+if the rank had never been restarted, as a test then showed.
+
+Those seeds hung for a second reason too. The simulated rank did not close when its plan said so, but waited for its
 peers with its link open, and took no checkpoints. Nothing can tell that from a slow rank. It now closes.

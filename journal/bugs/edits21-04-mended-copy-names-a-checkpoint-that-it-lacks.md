@@ -20,3 +20,9 @@ checkpoint needs. It is then moved aside, if the other disks have every shard.
 **Open.** A copy with no cut is still refused if both disks of a producer's shard are from after a checkpoint that its
 reader's shard lacks. The steps before that are then on no disk of the copy.
 tests/known_issues/test_what_a_start_refuses.py has the expected failure.
+
+**What was tried for that.** If only a mere reader's disks lack the checkpoint, it can restart there without them, since its shard
+holds no steps. That was built ([the patch](../paths/reader-goes-on-past-its-copied-disks.patch)), and such a copy then went on with the
+right values. It was not kept, for two reasons that come from reading. The archiver has no restart file whose absence would stop it, and
+its files may be as old as its disks, so it could leave out the released days. And every reader's checkpoint would have to count as
+proof of its earlier reads, which it is not for an input that was set aside. Today's refusal loses nothing.

@@ -5,6 +5,7 @@ import pytest
 import gridlink
 from tests.harness import cli, wait_until
 from tests.launch.test_what_counts_as_finished import job, notes, write
+from tests.runs.mishaps import cut_power
 from tests.runs.stories import NORTH, SOUTH, model, put, read
 from tests.runs.test_edits import edit
 
@@ -91,6 +92,17 @@ def test_a_rewind_brings_it_back_only_if_it_forgets_its_read(story, cut, restart
         read(left, 0, cells=NORTH)
 
 
+@pytest.mark.parametrize("brokers", [("b0", "b0"), ("b0", "b1")])
+def test_its_disks_serve_after_a_power_cut_though_they_lack_later_checkpoints(story, brokers):
+    run = story(logged("alone"))
+    ocean, (stays, leaves) = run.link("ocean"), ranks(run, brokers)
+    leaves.detach(), leaves.close(), steps(ocean, stays, 0, 60)
+    cut_power(run, [ocean, stays])
+    ocean, (stays, left) = run.up().link("ocean"), ranks(run, brokers)
+    assert (stays.restart_time, left.restart_time) == (60, 0)
+    steps(ocean, stays, 60, 120)
+
+
 def test_it_stays_behind_after_an_edit(story):
     leave_at_10(run := story(text := logged("alone")))
     ocean, (stays, left) = edit(run, text + model("other", reads={})).up().link("ocean"), ranks(run)
@@ -118,6 +130,17 @@ with join(2) as link:
             link.detach()
         once(f"restart.{rank}.{t + 10}"), link.checkpoint(t + 10)
 """
+
+
+@RECOVERIES
+def test_a_rank_that_left_between_checkpoints_is_not_needed_after_a_crash(start_run, recover):
+    log = {"command": "python log.py", "detach_on_close": True}
+    text = logged(recover, {"command": "python ocean.py"}, **log)
+    run = start_run("run.end = 120\n" + text, up=False)
+    write(run, ocean=OCEAN, log=LOG.replace("link.detach()", "break"))
+    job(run).result()
+    assert (run.path / "crashed").exists()
+    assert sorted({*notes(run, "log")}) == [*range(0, 120, 10)]
 
 
 @RECOVERIES
