@@ -25,6 +25,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.env import Env, Peer, Timer
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.seating import Seating
+from gridlink.wire.sockets import SILENCE
 
 log = logging.getLogger(__name__)
 
@@ -62,6 +63,7 @@ class Candidate:
         """For each, whether it is a seed."""
         self._unreferred: dict[Peer, None] = {}
         """The seekers that ask no other seed."""
+        self._tunnels: set[Peer] = set()
         self._followers: dict[Peer, bool] = {}
         """The other seeds, and whether each has answered the last pulse."""
         self._seeds = 3
@@ -96,6 +98,8 @@ class Candidate:
             self._seekers[peer] = message.seed
             if message.alone:
                 self._unreferred[peer] = None
+            if message.tunnelled:
+                self._tunnels.add(peer)
             if message.probe_every:
                 peer.probe_rarely(message.probe_every)
             if message.seed and message.life != self._card.life:
@@ -115,6 +119,9 @@ class Candidate:
         self._seekers.pop(peer, None)
         self._followers.pop(peer, None)
         self._unreferred.pop(peer, None)
+        if peer in self._tunnels:  # Its end does not show that the broker at the far end has left.
+            self._tunnels.remove(peer)
+            peer.silent_for = SILENCE
         if self.coordinator:
             self.coordinator.closed(peer)
         elif ended_term is not None:

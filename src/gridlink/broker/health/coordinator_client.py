@@ -10,6 +10,7 @@ from copy import copy
 from itertools import count
 
 from gridlink.broker.context import Context
+from gridlink.broker.net.coordinator_detour import CoordinatorDetour
 from gridlink.cluster import membership
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer, Timer
@@ -39,6 +40,7 @@ class CoordinatorClient:
     ) -> None:
         self._context, self._card, self._enlistment = context, card, enlistment
         self._seeds: dict[str, Peer] = {}
+        self.detour = CoordinatorDetour(context.env)
         self._rest, self._seated = 0, seated
         self.term = 0
         self._tickets = count(1)
@@ -51,6 +53,9 @@ class CoordinatorClient:
         self._dials_alone = 0
 
     def tick(self, ticks: int) -> None:
+        if question := self.detour.tick(ticks, self._context.coordinator, self._brokers()):
+            for peer in self._seeds.values():
+                peer.send(question)
         self._rest -= ticks
         self._alone = max(0, self._alone - ticks)
         lacking = len(self._seeds) < 3 or any(peer.closed for peer in self._seeds.values())
@@ -71,7 +76,7 @@ class CoordinatorClient:
     def reseated(self, card: BrokerInfo) -> None:
         """There is news of the voters. `card` says whether this broker is one now."""
         has_changed, self._card, self._alone = card is not self._card, card, 0
-        for peer in self._seeds.values():
+        for peer in filter(None, (*self._seeds.values(), self.detour.tunnel)):
             if has_changed:
                 self._greet(peer)
             elif seated := self._seated():
@@ -97,13 +102,13 @@ class CoordinatorClient:
         if seated := self._seated():
             peer.send(seated)
         alone = self._alone > 0 and len(self._seeds) == 1
-        peer.send(m.FindLeader(card.seed, card.life, probe_every, alone))
+        peer.send(m.FindLeader(card.seed, card.life, probe_every, alone, peer is self.detour.tunnel))
         if probe_every:
             peer.probe_rarely(probe_every)
 
     @property
     def leader(self) -> int | None:
-        """The coordinator's place among the seeds."""
+        """The coordinator's place among the seeds, unless it is reached by a tunnel."""
         coordinator = self._context.coordinator
         places = enumerate(self._context.env.seeds()) if coordinator else ()
         return next((at for at, address in places if self._seeds.get(address) is coordinator), None)
@@ -112,10 +117,31 @@ class CoordinatorClient:
         for address in self._context.env.seeds()[referral.seed : referral.seed + 1]:
             self._seek(address)
 
+    def offer_tunnel(self, peer: Peer, question: m.WhoReaches) -> None:
+        if (leader := self.leader) is not None and leader in question.seeds:
+            peer.send(m.ReachesLeader(leader))
+
+    def take_tunnel(self, peer: Peer, offer: m.ReachesLeader) -> None:
+        if (via := self._address(peer)) and (tunnel := self.detour.dig(offer.seed, via)):
+            self._greet(tunnel)
+
+    def carry_tunnel(self, peer: Peer, tunnel: m.TunnelToLeader) -> None:
+        if tunnel.seed == self.leader and (address := self._address(self._context.coordinator)):
+            self._context.tunnels.connect(peer, address)
+        else:
+            peer.close()
+
+    def _address(self, peer: Peer | None) -> str:
+        """Empty unless that is a direct connection to a seed."""
+        return next((address for address, seed in self._seeds.items() if seed is peer), "")
+
     def follow(self, peer: Peer, lead: m.LeaderInfo) -> None:
+        """A direct connection takes over from a tunnel, but not the other way round."""
+        self.detour.reached(address := self._address(peer))
+        is_needed = lead.term > self.term or self._context.coordinator is None
         if lead.term < self.term:
             peer.send(m.TermTooLow(self.term))
-        elif peer in self._seeds.values():
+        elif address or (peer is self.detour.tunnel and is_needed):
             self.term, self._context.coordinator = lead.term, peer
             self._claims, self._alone = [], 0
             peer.send(self._enlistment())
@@ -153,6 +179,9 @@ class CoordinatorClient:
         """True if that was the coordinator."""
         if self._relayed:
             self._relayed = {t: found for t, found in self._relayed.items() if found[0] is not peer}
+        if address := self._address(peer):
+            self.detour.failed(address)
+        self.detour.closed(peer)
         if peer is not self._context.coordinator:
             return False
         self._context.coordinator = None

@@ -108,15 +108,18 @@ class Tunnels:
 
     def pipe(self, peer: Peer, tunnel: m.Tunnel) -> None:
         if holder := self._destinations().get(tunnel.life):
-            onward = self._env.dial(holder.address)
-            self._other_ends[peer], self._other_ends[onward] = onward, peer
-            self.pipes[peer], self.pipes[onward] = onward.send, peer.send
+            self.connect(peer, holder.address)
         elif tunnel.shard and tunnel.shard not in self._view.placements:
             self._follow(tunnel.shard)
             backlog = self._backlogs[peer] = _Backlog(tunnel)
             self.pipes[peer] = lambda *sent: backlog.messages.append(sent)
         else:
             peer.close()
+
+    def connect(self, peer: Peer, address: str) -> None:
+        onward = self._env.dial(address)
+        self._other_ends[peer], self._other_ends[onward] = onward, peer
+        self.pipes[peer], self.pipes[onward] = onward.send, peer.send
 
     def review(self) -> None:
         """The coordinator's records have changed."""
