@@ -13,7 +13,7 @@ LONG = 1000
 
 
 def _apart(**settings):
-    """No seed holds a shard, since a broker that is cut from the coordinator is taken for lost."""
+    """No seed holds a shard, so that no cut is from the coordinator, which would move one."""
     scenario = one_way(brokers=9, **settings)
     scenario.homes[ARCHIVE] = "b4"
     return scenario
