@@ -8,7 +8,9 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from gridlink import ConfigError
+from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.recovery.roll_call import RollCall
+from gridlink.cluster.recovery.voters import Voters
 from gridlink.launch.broker_setup import refuse_new_host_name
 from gridlink.wire import messages as m
 from gridlink.wire import stamp
@@ -70,3 +72,41 @@ def test_a_host_that_the_folder_knows_may_come_without_its_data(tmp_path, monkey
         refuse_new_host_name(folder, "m0")
     folder.post(Cluster("a").card(0))
     refuse_new_host_name(folder, "m0")
+
+
+def next_job(cluster, absent=None):
+    """Its coordinator has the last one's records."""
+    written = {call.args[0]: call.args[1] for call in cluster.voters._records.write.call_args_list}
+    records = cluster.voters._records
+    records.load = lambda key, _: {"": written[key]} if key in written else {}
+    known, cluster.brokers = cluster.brokers.known, Membership(records)
+    cluster.brokers.known = known
+    cluster.voters = Voters(cluster.view, cluster.brokers, records, lambda: cluster.seating, True)
+    cluster.all = [cluster.enlist(index) for index in range(4) if index != absent]
+
+
+def work(cluster, seconds):
+    """Gives whether a seat has been given away."""
+    for _ in range(seconds):
+        cluster.brokers.ticks += round(1 / TICK)
+        cluster.voters.review(True)
+    return "seating" in (call.args[0] for call in cluster.voters._records.write.call_args_list)
+
+
+@pytest.mark.parametrize(("jobs", "is_replaced"), [((2, 2, 2), True), ((2, 2, None, 2, 2), False)])
+def test_a_voters_absence_adds_up_over_short_jobs_until_it_comes(jobs, is_replaced):
+    cluster = Cluster("abcd")
+    for absent in jobs:
+        assert not work(cluster, 0)
+        next_job(cluster, absent)
+        work(cluster, 12)
+    assert work(cluster, 0) == is_replaced
+
+
+def test_a_voter_that_was_long_away_has_time_to_find_the_next_coordinator():
+    cluster = Cluster("abcd")
+    for seconds in 29, 2:
+        next_job(cluster, absent=2)
+        work(cluster, seconds)
+    cluster.enlist(2)
+    assert not work(cluster, 5)
