@@ -102,7 +102,8 @@ class CoordinatorClient:
         if seated := self._seated():
             peer.send(seated)
         alone = self._alone > 0 and len(self._seeds) == 1
-        peer.send(m.FindLeader(card.seed, card.life, probe_every, alone, peer is self.detour.tunnel))
+        tunnelled = peer is self.detour.tunnel
+        peer.send(m.FindLeader(card.seed, card.life, probe_every, alone, tunnelled))
         if probe_every:
             peer.probe_rarely(probe_every)
 
