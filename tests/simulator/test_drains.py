@@ -106,3 +106,22 @@ def test_a_new_coordinator_refuses_no_drain_for_want_of_brokers_that_are_on_thei
         expect(lambda: not world.brokers[second].alive)
 
     play(replace(one_way(brokers=5, steps=80), homes=ON_SEEDS), story)
+
+
+@pytest.mark.parametrize("brokers", [3, 4])
+def test_a_start_from_one_disk_does_not_wait_for_the_mark_of_a_drained_broker(brokers):
+    def story(world):
+        after(world, OCEAN, "put", 2)
+        drained = world.placements()["b0"].mark_keepers[-1].name
+        admin.drain(world.folder, drained)
+        after(world, OCEAN, "put", 12)
+        bad_disk = world.placements()["b0"].far.name, "empty"
+        began = world.clock.now
+        faults.power_cut(world, 1, bad_disk=bad_disk, missing=drained)
+        expect(lambda: world.placements()["b0"].complete_in == 2, 40)
+        assert world.clock.now - began < 15
+
+    scenario = one_way(
+        brokers=brokers, steps=30, pace=0.3, run={"durability": "disk", "lost": 60.0}
+    )
+    play(replace(scenario, homes=dict.fromkeys(ON_SEEDS, "b0")), story)
