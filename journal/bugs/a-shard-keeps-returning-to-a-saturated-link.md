@@ -25,7 +25,7 @@ gets no shard, even its own, until it has been steady for five minutes. In the s
 without. The put returned in none of the four, and with `lost` at 8 s it still raised `NotSaved`. So it was left out. The logs showed two things:
 
 - Most moves came of holders that "cannot reach each other", and not of silences. The shard went home again about 15 s after each.
-- In two runs, one with the fix and one without, the shard stayed for four minutes or more, and the put still did not return. So the moves are not the whole cause.
+- In two runs, one with the fix and one without, the shard stayed for over three minutes, and the put still did not return. So the moves are not the whole cause.
   In a shorter run, a closed connection still held 0.4 MB in the kernel, which shared the link with the put's new one.
 
 **Test.** tests/known_issues/test_saturated_links.py shows the moves alone, with silences that it injects.

@@ -4,7 +4,7 @@ import pytest
 
 from gridlink.client import admin
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import pair, put
+from tests.runs.stories import INDEX, globe, pair, put
 from tests.runs.test_where_an_input_begins import early  # noqa: F401
 
 
@@ -61,3 +61,26 @@ def test_so_are_those_of_an_initial_file(early):  # noqa: F811
     cut_power(run, [air])
     air = run.up().link("air")
     assert all(air.get("ocean", t).repeated for t in (0, 10))
+
+
+def test_a_rank_that_no_source_reaches_has_its_reads_marked_too(story):
+    air = {"ranks": 2, "checkpoint_every": 40}
+    run = story(pair({"checkpoint_every": 40}, air, max_behind=4), brokers=4)
+
+    def marks(*times):
+        ocean = run.link("ocean", broker="b1", grid=globe(6, 4, mask=INDEX < 6))
+        ranks = [run.link("air", r, broker="b2", cells=INDEX[2 * r :][:2]) for r in (0, 1)]
+        found = []
+        for t in times:
+            put(ocean, t)
+            found.append([rank.get("ocean", t).repeated for rank in ranks])
+            if t % 40 == 30:
+                for link in (ocean, *ranks):
+                    link.checkpoint(t + 10)
+        assert [rank.has_sources("ocean") for rank in ranks] == [True, False]
+        cut_power(run, [ocean, *ranks]), run.up()
+        return found
+
+    assert marks(*range(0, 70, 10)) == [[False, False]] * 7
+    again = marks(*range(40, 190, 10))
+    assert again[:3] == [[True, True]] * 3 and again[-1] == [False, False]

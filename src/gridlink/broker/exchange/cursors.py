@@ -261,6 +261,9 @@ class CursorReporter:
         """For `Delivery.unmade`."""
         if not self.members[rank].cursors[self._coupling.name].forgot_offers:
             return 0
+        has_sources = any(needs.get(rank) for needs in self.needs.values())
+        if self._coupling.checkpoint_every and not has_sources:  # Or else its gets' traces tell.
+            return self._bound_without_puts()
         told = (time for shard, time in self.unmade.items() if self.needs.get(shard, {}).get(rank))
         return self._bound_without_puts() if (bound := min(told, default=0)) == m.ANY else bound
 
