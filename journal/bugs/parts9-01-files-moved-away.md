@@ -20,6 +20,6 @@ that is already counted, and has no file, draft or digest, refuses the folder. A
 
 **Left.** Without the note, 06 stays: in the first job after 0.4.0, or if `.gridlink/` was moved too. That read may then never have been written.
 
-**Tests.** tests/apps/test_archive_files_moved_away.py, the last in tests/apps/test_archive_meanings.py, and tests/known_issues/test_months.py.
+**Tests.** tests/apps/test_archive_files_moved_away.py, the last in tests/apps/test_archive_meanings.py, and tests/apps/test_archive_months_of_earlier_releases.py.
 
 **Since 0.6.0.** The archiver does not go back after a clean close, so a moved last day stays away (`parts9/06`).

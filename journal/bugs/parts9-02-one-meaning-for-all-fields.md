@@ -17,4 +17,4 @@ Whether anything was regridded was asked only of a merge's first part.
 **A second fix.** 0.4.0's name leaves out the fields that an edit added, so it now vouches only for the others. An added total or vector that is
 regridded is missing in the month, and any half-written day, that 0.4.0 began, though it may not have changed.
 
-**Tests.** tests/apps/test_archive_meanings.py, and tests/known_issues/test_months.py. Half-written days have `test_no_file_has_values_of_both_meanings`.
+**Tests.** tests/apps/test_archive_meanings.py, and tests/apps/test_archive_months_of_earlier_releases.py. Half-written days have `test_no_file_has_values_of_both_meanings`.

@@ -1,4 +1,4 @@
-"""Open bugs of monthly means, and of archives that lack the notes of today's archiver."""
+"""Monthly means in archives that lack the notes of today's archiver."""
 
 import numpy as np
 import pytest
@@ -7,7 +7,6 @@ from tests.apps import test_archive_meanings as meanings
 from tests.apps import test_archive_recounts_a_month as recounts
 from tests.apps.test_archive_files_moved_away import restored_in_mid_month
 from tests.apps.test_archive_histories import daily_job, means
-from tests.known_issues.verdict import promised
 from tests.runs.test_edits import edit
 
 
@@ -17,14 +16,14 @@ def test_a_month_of_0_4_0_has_no_days_of_an_abandoned_history(start_run, tmp_pat
     digests.unlink()  # That release kept none.
     daily_job(run, range(2, 31), *options, value=100)
     right = pytest.approx([15 + 100 * 29 / 31])
-    promised((found := means(tmp_path / "a/monthly")) in ([], right), found)
+    assert (found := means(tmp_path / "a/monthly")) in ([], right), found
 
 
 def test_a_month_outlives_a_rewind_to_a_new_cut_though_a_day_was_moved_away(start_run):
     run = recounts.rewound_to_a_new_cut(start_run)
     (run.dir / recounts.SECOND).unlink()
     recounts.job(run, range(3, 28))
-    promised((run.dir / recounts.MONTH).exists(), "the month has no file")
+    assert (run.dir / recounts.MONTH).exists(), "the month has no file"
 
 
 def test_the_last_day_of_0_4_0_does_not_come_back_with_another_meaning(start_run):
@@ -32,7 +31,7 @@ def test_the_last_day_of_0_4_0_does_not_come_back_with_another_meaning(start_run
     for file in (day := run.dir / "archive/sea_2030-02-01.nc"), *run.dir.rglob("steps.finished"):
         file.unlink()  # The one goes to tape, and that release did not write the other.
     meanings.job(edit(run, meanings.text(meanings.TOTAL)), [1])
-    promised(not day.exists(), "it is written again, as a total")
+    assert not day.exists(), "it is written again, as a total"
 
 
 def test_a_month_of_0_4_0_mixes_no_meanings_of_an_added_field(start_run):
@@ -48,4 +47,4 @@ def test_a_month_of_0_4_0_mixes_no_meanings_of_an_added_field(start_run):
     with file.open("wb") as stream:
         np.savez(stream, **totals)
     meanings.job(edit(run, gained), range(9, 29))
-    promised("b" not in meanings.with_a_mean(run), "means and totals are added up")
+    assert "b" not in meanings.with_a_mean(run), "means and totals are added up"
