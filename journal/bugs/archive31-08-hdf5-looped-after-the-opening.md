@@ -8,7 +8,8 @@
 
 **Cause.** The library reads such an attribute only when it is asked for, after the watched opening.
 
-**Fix.** The reading of attributes is watched too. That of a variable of strings is not.
+**Fix.** The reading of attributes is watched too, and so is that of a variable of strings, such as an FMS mosaic's file names.
+Without the fix, the test of strings was seen to run into its timeout.
 
 **Cost.** A thread for each variable whose attributes are read, in a file over 4 MiB.
 

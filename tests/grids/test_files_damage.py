@@ -93,24 +93,31 @@ def test_a_broken_heap_is_refused_before_the_library_loops_on_it(tmp_path):
     assert "a heap is broken" in refusal(tmp_path / "heap.nc")
 
 
-@pytest.mark.parametrize("is_read_late", [False, True], ids=["of dimensions", "of an attribute"])
-def test_one_in_the_middle_of_a_large_file_ends_the_process_with_its_cause(tmp_path, is_read_late):
+@pytest.mark.parametrize("of", ["dimensions", "an attribute", "strings"])
+def test_one_in_the_middle_of_a_large_file_ends_the_process_with_its_cause(tmp_path, of):
     with netCDF4.Dataset(path := tmp_path / "heap.nc", "w") as file:
         for name in "first", "last":
             file.createDimension(name, 1 << 20)
             file.createVariable(name, "f8", name)[:] = 1
             file.createVariable(f"on_{name}", "f8", name)  # Its list of dimensions needs a heap.
             file.sync()
-    if is_read_late:
+    if is_read_late := of != "dimensions":
         with netCDF4.Dataset(path, "a") as file:
-            file.setncattr_string("history", "x" * 6000), file.sync()
+            if of == "strings":
+                file.createDimension("one", 1)
+                file.createVariable("words", str, "one"), file.sync()
+                file["words"][0] = "x" * 6000
+            else:
+                file.setncattr_string("history", "x" * 6000)
+            file.sync()
             file["on_last"][:] = 1
     damaged = bytearray(path.read_bytes())
     heap = (damaged.rindex if is_read_late else damaged.index)(b"GCOL")
     assert 4 << 20 < heap < len(damaged) - (4 << 20)
     damaged[heap + 16 : heap + 528] = bytes(512)
     path.write_bytes(damaged)
-    code = f"from {open_file.__module__} import *\nwith open_file('{path}') as f: f.text(None, 'x')"
+    read = "f.strings('words')" if of == "strings" else "f.text(None, 'x')"
+    code = f"from {open_file.__module__} import *\nwith open_file('{path}') as f: {read}"
     command = sys.executable, "-c", code
     done = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
     assert done.returncode == 1

@@ -20,14 +20,17 @@ from gridlink.config.spec import SCALARS, FieldSpec, Levels, RunSpec
 from gridlink.config.times.periods import longest
 from gridlink.config.units import same_units
 from gridlink.errors import UsageError
+from gridlink.grids.arrays import Floats
 from gridlink.grids.labelled import Arranger
+from gridlink.grids.marks import as_numbers, in_either_precision
 from gridlink.plan.registration import Registration
 
 if TYPE_CHECKING:
     import xarray
 
 _PLAIN = frozenset({np.ndarray, np.ma.MaskedArray})
-_ENCODING = frozenset({"_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"})
+_MARKS = "_FillValue", "missing_value"
+_ENCODING = frozenset({*_MARKS, "scale_factor", "add_offset", "_Unsigned"})
 
 
 def are_plain(fields: object) -> TypeGuard[Mapping[str, ArrayLike]]:
@@ -108,8 +111,8 @@ class Labels:
         if self._outputs[output].grid == SCALARS:  # It has no place, wherever it was taken from.
             array = array.drop_vars([key for key, each in array.coords.items() if not each.ndim])
         try:
-            array = self._arrangers[output].arranged(array, levels, check_levels)
-            array = _decoded(array)
+            arranged = self._arrangers[output].arranged(array, levels, check_levels)
+            array = _decoded(arranged, array.encoding)
         except ValueError as error:
             raise UsageError(f'field "{name}" {error}') from None
         return array.to_masked_array(copy=False)  # NaN is xarray's mark for missing.
@@ -191,21 +194,43 @@ def _as_data_array(values: Any) -> "xarray.DataArray | None":
     return values if isinstance(values, xarray.DataArray) else None
 
 
-def _decoded(array: "xarray.DataArray") -> "xarray.DataArray":
+def _decoded(array: "xarray.DataArray", encoding: Mapping[Any, Any]) -> "xarray.DataArray":
     """An array that was opened without decoding still has its packing and its marks."""
+    if array.dtype.kind == "f":
+        return _without_marks(array, encoding)
     if _ENCODING.isdisjoint(array.attrs):
         return array
     import xarray
 
-    scale, offset = (set(np.ravel(array.attrs.get(k, []))) for k in ("scale_factor", "add_offset"))
-    scales = scale - {1, None} or offset - {0, None}
-    if scales and array.dtype.kind == "f":
+    texts = {key: as_numbers(v) for key in _MARKS if isinstance(v := array.attrs.get(key), str)}
+    array = array.assign_attrs({key: marks for key, marks in texts.items() if marks.size})
+    stored = xarray.Dataset({"field": array.variable})
+    return xarray.decode_cf(stored, decode_times=False, decode_timedelta=False)["field"]
+
+
+def _without_marks(array: "xarray.DataArray", encoding: Mapping[Any, Any]) -> "xarray.DataArray":
+    """Even decoding leaves a mark that is in another precision than its attribute."""
+    if _is_packed(array.attrs):
         raise ValueError(
             "has a scale_factor or an add_offset, but holds floats that may be unpacked already. "
             "If they are, remove those attributes, and if not, apply xarray.decode_cf."
         )
-    marks = array.attrs.keys() & {"_FillValue", "missing_value"} if array.dtype == "f4" else ()
-    doubles = [key for key in marks if np.asarray(array.attrs[key]).dtype == "f8"]
-    array = array.assign_attrs({key: np.float32(array.attrs[key]) for key in doubles})
-    stored = xarray.Dataset({"field": array.variable})
-    return xarray.decode_cf(stored, decode_times=False, decode_timedelta=False)["field"]
+    marks = _marks(array.attrs)
+    if marks.size:
+        marks = in_either_precision(marks, array.dtype)
+    if (decoded := _marks(encoding)).size and not _is_packed(encoding):
+        # One that is just as stated has been decoded, so it is a value that was set since.
+        marks = np.append(marks, np.setdiff1d(in_either_precision(decoded, array.dtype), decoded))
+    if not marks.size:
+        return array
+    return array.copy(deep=False, data=np.where(np.isin(data := array.values, marks), np.nan, data))
+
+
+def _marks(labels: Mapping[Any, Any]) -> Floats:
+    marks: Floats = np.concatenate([as_numbers(labels.get(key)) for key in _MARKS])
+    return marks.compress(~np.isnan(marks))
+
+
+def _is_packed(labels: Mapping[Any, Any]) -> bool:
+    scale, offset = (set(np.ravel(labels.get(key, []))) for key in ("scale_factor", "add_offset"))
+    return bool(scale - {1, None} or offset - {0, None})

@@ -9,20 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats
+from gridlink.grids.marks import as_numbers, in_either_precision
 from gridlink.grids.readings import replaceable
 
 Attribute = Callable[[str], Any]
 """One variable's attributes by name, with None for those that it lacks."""
 
 _RANGE = ("valid_range", "valid_min", "valid_max")
-
-
-def as_numbers(value: Any) -> Floats:
-    """Empty if it has none."""
-    try:
-        return np.ravel(np.asarray([] if value is None else value, np.float64))
-    except (TypeError, ValueError):
-        return np.empty(0)
 
 
 def with_its_sign(stored: NDArray[Any], attribute: Attribute) -> NDArray[Any]:
@@ -45,9 +38,7 @@ def is_marked(stored: NDArray[Any], attribute: Attribute) -> Bools:
         fill = netCDF4.default_fillvals[stored.dtype.str[1:]]
     marks = _like(stored, np.append(as_numbers(fill), as_numbers(attribute("missing_value"))))
     if stored.dtype.kind == "f":
-        # Tools that change a variable's precision leave either it or its marks rounded to 32 bits.
-        single = marks.astype(np.float32)
-        marks = np.concatenate([marks, single, single.astype(str).astype(stored.dtype)])
+        marks = in_either_precision(marks, stored.dtype)
     low, high = stored.min(), stored.max()
     if np.isfinite([low, high]).all() and not ((low <= marks) & (marks <= high)).any():
         return np.array(False)

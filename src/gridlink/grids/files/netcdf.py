@@ -19,13 +19,13 @@ from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.files import classic, hdf5
 from gridlink.grids.files.missing import (
-    as_numbers,
     has_range_of_packed,
     is_marked,
     is_out_of_range,
     with_its_sign,
 )
 from gridlink.grids.mapped import depend_on
+from gridlink.grids.marks import as_numbers
 from gridlink.util.wording import suggestion
 
 MAX_CELLS = 50_000_000
@@ -178,7 +178,8 @@ class File:
 
     def strings(self, name: str) -> list[str]:
         """A variable of strings, or of characters along its last dimension."""
-        stored = np.atleast_1d(self._read(name, {}, MAX_TEXT))
+        with hdf5.watched(self.path):
+            stored = np.atleast_1d(self._read(name, {}, MAX_TEXT))
         if stored.dtype.kind != "S":
             return [str(item).strip() for item in stored.ravel()]
         rows = stored.reshape(-1, stored.shape[-1])

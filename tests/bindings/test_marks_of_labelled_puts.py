@@ -1,0 +1,70 @@
+"""What marks a missing value in a put's xarray, however tools have rounded it."""
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+from tests.bindings.test_labelled_puts import FIELD, GRID, RUN
+
+f4, f8 = np.float32, np.float64
+MARKED = [
+    (f8(1e20), f8(1e20)),
+    (f8(1e20), f4(1e20)),
+    (f8(1e20), f8(f4(1e20))),
+    (f8(f4(1e20)), f8(1e20)),
+    (f8(f4(1e20)), f4(1e20)),
+    (f8(-999.9), f4(-999.9)),
+    (f4(1e20), f8(1e20)),
+]
+"""A value, and the attribute that marks it."""
+
+
+def with_first(value, **attributes):
+    field = FIELD.astype(type(value)).assign_attrs(attributes)
+    field[0, 0] = value
+    return field
+
+
+@pytest.fixture
+def first_values(start_run):
+    def exchange(fields):
+        run, found = start_run(RUN), []
+        with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
+            for t, field in enumerate(fields):
+                a.put("out", t, {"t": field})
+                first, *others = b.get("in", t)["t"].ravel().tolist()
+                assert others == [2, 3, 4]
+                found.append(first)
+        return found
+
+    return exchange
+
+
+@pytest.mark.parametrize("key", ["_FillValue", "missing_value"])
+def test_a_mark_in_another_precision_or_in_text_is_missing(first_values, key):
+    cases = [*MARKED, (f8(-999), "-999"), (np.int16(-999), "-999")]
+    fields = [with_first(value, **{key: mark}) for value, mark in cases]
+    assert first_values(fields) == [None] * len(cases)
+    assert [field.values[0, 0] for field in fields] == [value for value, _ in cases]
+
+
+def test_so_is_one_that_xarray_left_when_it_opened_the_file(first_values, tmp_path):
+    fields = []
+    for value, mark in MARKED:
+        with_first(value).to_netcdf(path := tmp_path / f"{len(fields)}.nc")
+        with netCDF4.Dataset(path, "a") as file:
+            (variable,) = (each for each in file.variables.values() if each.ndim == 2)
+            variable.setncattr("missing_value", mark)
+            variable.delncattr("_FillValue")
+        fields.append(xr.load_dataarray(path).T)
+    assert first_values(fields) == [None] * len(fields)
+
+
+def test_values_that_only_resemble_a_mark_stay(first_values):
+    filled, unpacked = with_first(f8(0)), with_first(f8(f4(0.1)))
+    filled.encoding = {"_FillValue": 0.0}
+    unpacked.encoding = {"_FillValue": 0.1, "scale_factor": 2.0}
+    near = with_first(f8(1.0000001e20), missing_value=f4(1e20))
+    worded = with_first(np.int16(7), missing_value="none")
+    assert first_values([filled, unpacked, near, worded]) == [0, f4(0.1), 1.0000001e20, 7]
