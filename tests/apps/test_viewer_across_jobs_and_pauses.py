@@ -1,6 +1,10 @@
 """The page keeps its maps through an edit, and its cards and labels say just what is so."""
 
+import shutil
+import subprocess
 import sys
+
+import pytest
 
 from tests.apps.browser import (
     await_guest,
@@ -78,7 +82,8 @@ def test_a_mean_of_three_monthly_puts_says_so(start_run, page):
     expect(page.locator("#time")).to_have_text(label)
 
 
-def test_the_next_job_takes_over_from_a_viewer_of_the_run_file_that_stays(start_run):
+@pytest.mark.parametrize("folder", ["kept", "deleted and restored", "moved and restored"])
+def test_the_next_job_takes_over_from_a_viewer_of_the_run_file_that_stays(start_run, folder):
     text = AIR.replace("ranks = 1", f'ranks = 1\ncommand = "{sys.executable} air.py"')
     command = f"gridlink view --stay --grid 12x6 --port {free_port()}"
     run = start_run(f'{text}{VIEWER}command = "{command}"', up=False)
@@ -90,5 +95,10 @@ def test_the_next_job_takes_over_from_a_viewer_of_the_run_file_that_stays(start_
         assert started.alive, started.output
         return started
 
-    first, _ = job(), job()
+    first = job()
+    if folder != "kept":
+        subprocess.run(["cp", "-a", run.dir, backup := run.path / "backup"], check=True)
+        shutil.rmtree(run.dir) if "deleted" in folder else run.dir.rename(run.path / "old")
+        backup.rename(run.dir)
+    job()
     assert first.wait() == 0

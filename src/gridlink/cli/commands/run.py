@@ -151,7 +151,7 @@ def command(
                 "The job did not finish, and one with OASIS models cannot be resumed. No restart "
                 "file has changed. Repeat it with a new --dir, and enough time for its $RUNTIME."
             )
-        if status in (supervisor.OUT_OF_TIME, supervisor.AT_CUT):
+        if status in (supervisor.OUT_OF_TIME, supervisor.AT_CUT) and not place.removed:
             chain.require_progress(run, place, status == supervisor.AT_CUT, launcher.reached)
         return status
 

@@ -4,6 +4,7 @@ It says so with a file in the run's folder, which the supervisor clears before e
 is empty until the viewer's inputs have ended.
 """
 
+import os
 import time
 from collections.abc import Collection
 from contextlib import suppress
@@ -28,6 +29,11 @@ def has_ended(folder: RunFolder, component: str) -> bool:
     with suppress(OSError):
         return bool(marker(folder, component).read_text())
     return False
+
+
+def is_replaced(folder: RunFolder) -> bool:
+    """Another run has the folder's name, as after a restore, and cannot ask this one to leave."""
+    return bool(folder.displacement()) and os.path.exists(RunFolder(folder.given_path).token_file)
 
 
 def await_last_reads(folder: RunFolder, components: Collection[str]) -> None:
