@@ -6,6 +6,7 @@ import sys
 
 import numpy as np
 import pytest
+import xarray
 from numpy.testing import assert_allclose, assert_array_equal
 
 import gridlink
@@ -205,3 +206,23 @@ def test_restart_files_change_if_a_model_gave_up_once_and_then_finished(new_job)
     process.result()
     assert (job.folder / "crashed").exists()
     assert read_file(restart)["A"].tolist() == [2]
+
+
+def test_a_model_runs_alone_beside_a_stand_in_as_the_refusal_of_its_replay_advises(new_job):
+    job = new_job(30, entry("SST TOS"))
+    air = job.model("air", 12, gets="TOS", grid=GRID)
+    for step in range(3):
+        air.get("TOS", 10 * step)
+    axes = {"lat": np.unique(GRID.lat), "lon": np.unique(GRID.lon)}
+    axes["time"] = "time", [0, 10, 20], {"units": "seconds since 2000-01-01"}
+    sst = ("time", "lat", "lon"), VALUES[:3].reshape(3, *GRID.shape)
+    xarray.Dataset({"SST": sst}, axes).to_netcdf(job.folder / "sst.nc")
+    rest = """
+        inputs.TOS = { from = "ocean.out", fields.TOS = "SST" }
+        [components.ocean]
+        ranks = 1
+        command = "gridlink stand-in ocean sst.nc"
+        outputs.out = { every = "10s", fields = ["SST"] }
+    """
+    run_file(job, air, rest=rest).result()
+    assert_allclose(air.got("TOS"), VALUES[:3] * GRID.sea, rtol=1e-12)

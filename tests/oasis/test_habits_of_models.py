@@ -1,5 +1,6 @@
 """What models do, and OASIS3-MCT 5.2 allows. Each gets OASIS's result, or a refusal by name."""
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -181,7 +182,8 @@ def test_a_replay_is_refused(new_job, monkeypatch):
     monkeypatch.setenv("GRIDLINK_REPLAY", "recording")
     job = new_job(10, entry("A B"))
     job.model("one", 1, "A")
-    assert "an OASIS model cannot be replayed" in job.fail()
+    assert re.search("oasis_init_comp.*an OASIS model cannot be replayed", job.fail())
+    assert not (job.folder / "gridlink-runs").exists()
 
 
 @pytest.mark.parametrize("grids", ["g g", "6 1 6 1 g g"])

@@ -89,6 +89,11 @@ def _one_code(of_entries: Iterable[Info]) -> Info:
 
 class Component:
     def __init__(self, world: World) -> None:
+        if world.is_coupled and REPLAY in os.environ:
+            raise UsageError(
+                "an OASIS model cannot be replayed. To run it alone, give it `oasis = true` in a "
+                "run file, and have `gridlink stand-in` put its partners' fields from netCDF files."
+            )
         self.world, self._home = world, Path.cwd()
         """Where its files are. The model may move until `oasis_enddef`."""
         self.namcouple = world.everyone.from_root(self._read_namcouple, Namcouple)
@@ -139,8 +144,6 @@ class Component:
     def end_definitions(self) -> None:
         if not self.world.is_coupled:
             return
-        if REPLAY in os.environ:
-            raise UsageError("an OASIS model cannot be replayed. Run it beside stand-ins instead.")
         own, self._is_defined, self._home = self._open_definitions(), True, Path.cwd()
         if self.world.is_left_out:
             self._had_cells = any(len(share.starts) for share in own.shares.values())
