@@ -19,3 +19,6 @@ tests/runs/test_edits_and_the_users_files.py, and tests/runs/test_grids_in_comma
 
 **A wrong guess.** A viewer whose `--grid` is taken out was listed as a miss, with an expected failure that asked only
 `check`. Such a viewer takes the grid that it joined with, so there is nothing to refuse.
+
+**Left.** tests/known_issues/test_grids_of_the_shell.py shows the shell's grid. To know `--grid $(cat size)`, `check` would have to run the command's
+shell, with whatever else that does, and in the job's environment, which it lacks.
