@@ -17,7 +17,9 @@ For 05, each rank reads every copy once.
 **What failed.** The first refusal went by the calendars' names, and so met short runs in which nothing drifts, as another tester found (`parts14/03`).
 It now needs a day within the job on which the dates part, or a second lap of a cycle in days.
 
-**What 03 leaves.** A file that its writer keeps open is not whole, so it still fails, loudly. A writer that opens it during our read fails too.
+**What 03 leaves.** A file that its writer keeps open is not whole, so it cannot be read. A minute was too short for a long append, which ended a running job, so a
+stand-in that has joined waits for half of `timeouts.stalled`: its own error then comes before its readers'. The test of that was seen to fail without it. Before the join
+a minute stays, since each way of joining waits anew, and nothing has been put. A writer that opens it during our read fails too.
 Its expected failure demanded a read under the lock, and is replaced by tests/bindings/test_files_that_grow.py.
 
 **What 04 costs.** Such fields change in their last bits. A stand-in repeats a put only after a power cut, so one just before the upgrade ends in a loud mismatch.

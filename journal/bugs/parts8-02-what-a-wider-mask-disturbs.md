@@ -31,9 +31,16 @@ a saved step, or of an `initial` file, the wait for that join. The script, chang
 **Two leads that were no wrong answers.** A reader that makes the wider mask itself is refused, by the code, if it joins before the stand-in; the manual now says so.
 A replay of the archiver with its run stopped ends after `timeouts.lost` with "start them with `gridlink up`", and that works.
 
-**Left.** In 04, a value in a record outside the sample of a very long series stops the job, and never widens the mask. Reading every record would hold
-up each job for minutes, and masking nothing, as a first job does, would end the filling of land. A cure has to note the cells that the put found; it was
-not tried.
+**A record outside the sample (04).** In a very long series its value stopped the job, and only a new run could have it. Reading every record would hold
+up each job for minutes, and masking nothing, as a first job does, would end the filling of land. The stand-in now notes the put. Once a rewind has
+gone back before it, each job reads every record, and the mask widens as for any later file. That costs only such runs their minutes.
+
+Going on without a rewind was built first: the note asked for a carryover, and `gridlink run` began again. It exited with 0 and the values missing. The rank
+that had found them had no unmasked cell, so nobody had waited for it, and the other ranks had put and read on. The note also raced with a rank that was
+still joining, which then made another mask. Noting the cells was rejected: they would stay unmasked after a faulty file had been replaced.
+
+**Left.** That job still stops once, and a model without checkpoints cannot be rewound.
 
 **Tests.** `test_no_mask_widens_*` in tests/bindings/test_stand_in_rejoins.py, tests/bindings/test_spreading_ice.py,
-`test_no_frames_are_added_once_the_models_mask_has_widened`, and for 04 tests/known_issues/test_files_and_settings.py.
+`test_no_frames_are_added_once_the_models_mask_has_widened`, and for 04 `test_after_a_rewind_a_mask_widens_for_records_that_its_sample_missed`,
+which was seen to fail without the fix, and tests/known_issues/test_files_and_settings.py.

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from gridlink.client import admin
 from gridlink.client.finality import await_finality
-from gridlink.client.join import as_archiver
+from gridlink.client.join import joining_as
 from gridlink.client.joining.mask_gate import note_masks
 from gridlink.client.joining.stored_grids import (
     carried_spec,
@@ -276,6 +276,19 @@ class RunHandle:
         """Asks the run's next start for a carryover, without which no mask can widen."""
         widening.request(self.path).touch()
 
+    def note_missed_values(self, link: Link, cut: int) -> None:
+        """The mask's sample missed some, in a put that a rewind to `cut` or before forgets."""
+        (notes := widening.missed(self.path, link.component)).mkdir(exist_ok=True)
+        (notes / f"{len(link.rewinds)}.{cut}").touch()
+
+    def has_rewound_missed_values(self, component: str) -> bool:
+        """Only then may its mask widen for them: its other ranks may have put that step."""
+        notes = widening.missed(self.path, component).glob("*.*")
+        if not (found := [tuple(map(int, note.name.split("."))) for note in notes]):
+            return False
+        (history, cut), rewinds = min(found), admin.browse(self._folder, 60).run.rewinds
+        return any(each <= cut for each in rewinds[history:])
+
     def note_widening(self, narrow: str, wide: Grid) -> None:
         """After a carryover, a `join` takes `wide` for the grid with the digest `narrow`."""
         widening.note(self.path, narrow, wide.digest)
@@ -338,7 +351,11 @@ class RunHandle:
 
     def as_archiver(self) -> AbstractContextManager[None]:
         """A link that is made within it gets each saved step in the units that the step had."""
-        return as_archiver()
+        return joining_as("archive")
+
+    def as_stand_in(self) -> AbstractContextManager[None]:
+        """A link that is made within it throws its reads away, so it needs no areas for them."""
+        return joining_as("stand-in")
 
     def stored_drafts(self, work: Path, changed: Callable[[str], Collection[str]]) -> StoredDrafts:
         """What an earlier release's archiver left half written in that work folder."""

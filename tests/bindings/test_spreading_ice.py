@@ -4,9 +4,12 @@ import json
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 import xarray
 
+from tests.bindings.forced import saved
+from tests.bindings.netcdf_files import dataset
 from tests.bindings.test_stand_in_rejoins import spreading_ice
 from tests.harness import gridlink_command
 
@@ -182,3 +185,28 @@ def test_a_model_that_stopped_past_its_checkpoint_has_the_new_cells_after_a_rewi
     reads = {line for line in chain.stdout.splitlines() if "] read " in line}
     assert (chain.returncode, len(reads)) == (0, 10), chain.stderr
     assert reads < set(whole.stdout.splitlines())
+
+
+SMALL_SAMPLES = """
+import runpy
+from gridlink.forcing import grid
+grid.MOST_LAYERS = 8
+runpy.run_module("gridlink", run_name="__main__")
+"""
+
+
+def test_after_a_rewind_a_mask_widens_for_records_that_its_sample_missed(tmp_path):
+    values = np.ones((32, 2, 4))
+    values[:, 0], values[2, 0, 0], values[6, 0, 3] = np.nan, 2, 3
+    paths = saved([dataset(values, days=range(32))], tmp_path)
+    reader = model(tmp_path, 'checkpoint_every = "1d"\n[storage]\nkeep_checkpoints = 20')
+    (tmp_path / "sampling.py").write_text(SMALL_SAMPLES)
+    files, program = [*paths, "--until 7d"], f"{sys.executable} sampling.py stand-in"
+    whole = job(tmp_path, "whole", files, reader)
+    refused = job(tmp_path, "sampled", files, reader, program)
+    assert refused.returncode == 1 and "records that were sampled" in refused.stderr
+    command = gridlink_command("rewind", "--dir", tmp_path / "sampled", "--to", "0")
+    subprocess.run(command, check=True)
+    done = job(tmp_path, "sampled", files, reader, program)
+    assert (whole.returncode, done.returncode) == (0, 0), done.stderr
+    assert reads_in(done.stdout) == reads_in(whole.stdout)

@@ -3,11 +3,13 @@
 import numpy as np
 import pytest
 
-from gridlink import GridlinkError
-from tests.bindings.forced import saved
+from gridlink import ConfigError, Grid
+from tests.bindings.forced import DAY, saved
 from tests.bindings.netcdf_files import dataset, grid_of
+from tests.bindings.test_stand_in_rejoins import up_anew
 from tests.harness import gridlink_command
 
+HEAT = {"heat": np.ones((2, 4))}
 RUN = """
     [components.files]
     ranks = 1
@@ -20,12 +22,36 @@ RUN = """
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=(AssertionError, GridlinkError), reason="Its inputs are planned in full."
-)
 def test_it_replaces_a_model_that_had_areas_of_its_own(start_run, tmp_path):
     run, paths = start_run(RUN), saved([dataset(np.ones((2, 4)))], tmp_path)
     with run.join("model", grid=grid_of(4)) as link:
         stand_in = run.start(gridlink_command("stand-in", "files", *paths, "--until", "0"))
-        link.put("air", 0, {"heat": np.ones((2, 4))})
+        link.put("air", 0, HEAT)
         assert not stand_in.wait(), stand_in.output
+
+
+@pytest.mark.parametrize("own_grid", ["", ', grid = "sea"'])
+def test_it_does_so_in_a_run_that_has_begun(start_run, tmp_path, own_grid):
+    run = start_run(RUN.replace('areas = "model"', f'areas = "model"{own_grid}'))
+    paths, plain = saved([dataset(np.ones((2, 4)))], tmp_path), grid_of(4)
+    grid = Grid.rectilinear(plain.lon, plain.lat, model_area=1.01 * plain.area)
+    with (
+        run.join("files", grid={"": grid, "sea": grid}) as files,
+        run.join("model", grid=plain) as link,
+    ):
+        files.put("out", 0, {"x": np.ones((2, 4))}), link.put("air", 0, HEAT)
+        files.get("air", 0), link.get("in", 0)
+    up_anew(run)
+    with run.join("model", grid=plain) as link:
+        stand_in = run.start(gridlink_command("stand-in", "files", *paths, "--until", "1d"))
+        link.put("air", DAY, HEAT)
+        assert not stand_in.wait(), stand_in.output
+        assert link.get("in", DAY)["x"].mean() == 1
+
+
+def test_its_own_readers_are_still_told_that_no_grid_has_areas(start_run, tmp_path):
+    run = start_run(RUN.replace('"files.out"', '{ from = "files.out", areas = "model" }'))
+    paths = saved([dataset(np.ones((2, 4)))], tmp_path)
+    run.start(gridlink_command("stand-in", "files", *paths, "--until", "0"))
+    with pytest.raises(ConfigError, match=r"model\.in.*neither grid has areas"):
+        run.join("model", grid=grid_of(4)).get("in", 0)

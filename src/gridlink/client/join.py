@@ -8,7 +8,7 @@ from contextvars import ContextVar
 from functools import cache, partial
 from math import ceil
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from numpy.typing import ArrayLike
 
@@ -60,16 +60,16 @@ AnInput = TypeVar("AnInput", bound=Input)
 
 _START_PATIENCE = 20.0
 """The least time that brokers, which may be starting at the same moment, are given to answer."""
-_archiving = ContextVar("archiving", default=False)
+_role = ContextVar("role", default="")
 
 
 @contextmanager
-def as_archiver() -> Iterator[None]:
-    token = _archiving.set(True)
+def joining_as(role: Literal["archive", "stand-in"]) -> Iterator[None]:
+    token = _role.set(role)
     try:
         yield
     finally:
-        _archiving.reset(token)
+        _role.reset(token)
 
 
 def join(
@@ -276,7 +276,7 @@ def enter(
         else:
             claim()
         run = ending_at(in_history(run, session.rewinds), session.job_end)
-        if not (guest or _archiving.get()):
+        if not (guest or _role.get() == "archive"):
             run = for_a_model(run, component)
         spec = run.components.get(component, spec)
         sender, address = Sender(rank), ""
@@ -364,7 +364,8 @@ def _register(
     grids = _grids(spec, names, grid)
     if refusal := max((each.refusal for each in grids.values()), default=""):
         raise ConfigError(refusal)
-    return register(spec, grids, _by_grid(cells, names), _by_grid(halo, names), rank), grids
+    shares = _by_grid(cells, names), _by_grid(halo, names)
+    return register(spec, grids, *shares, rank, discards=_role.get() == "stand-in"), grids
 
 
 def _grid_names(spec: ComponentSpec) -> set[str]:

@@ -4,6 +4,7 @@ from gridlink.forcing.cycle import Years, parse_cycle
 from gridlink.forcing.data import Forcing, ForcingData
 from gridlink.forcing.grid import HiddenValues
 from gridlink.forcing.time_axis import date_at
+from gridlink.grids.files.hdf5 import awaiting_writers
 from gridlink.regrid.mapfile import masks_any_source
 
 __all__ = [
@@ -11,6 +12,7 @@ __all__ = [
     "ForcingData",
     "HiddenValues",
     "Years",
+    "awaiting_writers",
     "date_at",
     "masks_any_source",
     "parse_cycle",

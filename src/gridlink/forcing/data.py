@@ -23,7 +23,7 @@ from gridlink.config.spec import SCALARS, ComponentSpec, OutputSpec, RunSpec, Ve
 from gridlink.dates import time_label
 from gridlink.errors import ConfigError
 from gridlink.forcing.cycle import Years, refuse_drift, refuse_other_years
-from gridlink.forcing.grid import ADVICE, Masking, Variable, grid_for, turns
+from gridlink.forcing.grid import HiddenValues, Masking, Variable, grid_for, turns
 from gridlink.forcing.intervals import adjoining
 from gridlink.forcing.records import (
     Record,
@@ -115,10 +115,12 @@ class ForcingData:
         narrow = narrow and not handle.has_unchecked_grids
         region: Narrow = partial(cells_read, handle, component) if narrow else lambda *_: None
 
+        is_thorough = handle.has_rewound_missed_values(component)
+
         def masking(grid: str) -> Masking:
             if forcing.keep_mask:
                 return Masking(begun.get(grid), "drop")
-            return Masking(begun.get(grid), "unmask" if widen else "refuse")
+            return Masking(begun.get(grid), "unmask" if widen else "refuse", is_thorough)
 
         def is_component(key: str, name: str) -> bool:
             variable = forcing.variable(name)
@@ -380,7 +382,10 @@ def _refuse_unforeseen(fields: Mapping[str, Any], masked: Bools | None, t: int) 
     """The mask of a long series comes from only some of its records."""
     for name, values in fields.items() if masked is not None else ():
         if (masked & ~values.mask).any():
-            raise ConfigError(
+            raise HiddenValues(
                 f'at t={t}, "{name}" has values in cells that were taken for masked, being missing '
-                f"in all the records that were sampled. {ADVICE}"
+                "in all the records that were sampled. To go on without those values, add "
+                "--keep-mask. To have them, go back before this put with `gridlink rewind`: later "
+                "jobs then read every record for the mask. Or begin a new run, and name the grid "
+                "in its run file with mask = false."
             )

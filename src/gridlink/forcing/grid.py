@@ -1,6 +1,7 @@
 """The grid that a stand-in joins with: its mask and the axes of its vectors follow the files."""
 
 import math
+import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -32,11 +33,6 @@ from gridlink.grids.portable import from_east
 MOST_LAYERS, MOST_VALUES = 20_000, 500_000_000
 """How much is read to find the mask: a few seconds' worth, since the other ranks are waiting."""
 
-ADVICE = (
-    "To go on without those values, add --keep-mask. To have them, begin a new run, and name the "
-    "grid in its run file with mask = false."
-)
-
 _ANGLE = "angle_of_rotation_from_east_to_x"
 
 T = TypeVar("T")
@@ -64,6 +60,8 @@ class Masking:
     """The run's."""
     hidden: Literal["refuse", "drop", "unmask"] = "refuse"
     """What becomes of the files' values in the cells that it masks."""
+    is_thorough: bool = False
+    """Whether to read every record, however many there are."""
 
 
 def grid_for(
@@ -111,7 +109,7 @@ def _read(
             file, options, outline = stack.enter_context(open_outline(path, given))
         cells = narrow(*outline.edges) if outline.edges and outline.corners is None else None
         if begun is not None and tuple(begun.shape) != outline.shape:
-            begun, masking = None, Masking()
+            begun, masking = None, Masking(is_thorough=masking.is_thorough)
         if begun is not None and len(begun) < outline.size:
             cells = begun.index
         if source is None or by_data:
@@ -148,7 +146,7 @@ def _mask(
         if masking.hidden == "drop":
             return kept
     if is_sampled or outline.mask is not None:
-        present = _ever_present(variables, outline.shape, cells, is_first=begun is None)
+        present = _ever_present(variables, outline.shape, cells, masking)
     if not is_sampled and present is not None and outline.mask is not None:
         present |= outline.mask.ravel()
     if begun is None:
@@ -167,7 +165,7 @@ def _mask(
 
 
 def _ever_present(
-    variables: Sequence[Variable], shape: tuple[int, ...], cells: Ints | None, is_first: bool
+    variables: Sequence[Variable], shape: tuple[int, ...], cells: Ints | None, masking: Masking
 ) -> Bools | None:
     """The cells in which any field has a value, at any time or level. Only they can be filled.
 
@@ -175,8 +173,9 @@ def _ever_present(
     those of the others, and then a first job masks no cell.
     """
     size = math.prod(shape) if cells is None else len(cells)
-    most = max(min(MOST_LAYERS, MOST_VALUES // size) // len(variables), 8)
-    present = np.zeros(size, bool)
+    sample = max(min(MOST_LAYERS, MOST_VALUES // size) // len(variables), 8)
+    most = sys.maxsize if masking.is_thorough else sample
+    present, is_first = np.zeros(size, bool), masking.begun is None
     for variable in variables:
         paths = evenly(variable.paths, most)
         layers = list(_layers(variable.name, paths, shape))

@@ -66,6 +66,8 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
     """For a budget: which of `cells` are copies of earlier cells, whichever rank has those."""
     radius: float | UnsetType = UNSET
     """The grid's, if it has one of its own and an input goes by the model's areas."""
+    discards: bool | UnsetType = UNSET
+    """True if an input goes by the model's areas, but a stand-in throws its reads away."""
 
     @cached_property
     def owned(self) -> Bools:
@@ -95,9 +97,8 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
 
     def as_given(self) -> "LocalCells":
         """Without what `register` adds for the run file's outputs and budgets."""
-        return structs.replace(
-            self, first=None, expected=None, mask_bits=b"", around=None, repeats=None, radius=UNSET
-        )
+        bare = structs.replace(self, first=None, expected=None, mask_bits=b"", around=None)
+        return structs.replace(bare, repeats=None, radius=UNSET, discards=UNSET)
 
     def all_unmasked(self) -> Ints:
         most = math.prod(self.cells.shape) // 8 + 1
@@ -157,6 +158,7 @@ def register(
     cells: Mapping[str, ArrayLike | None],
     halo: Mapping[str, ArrayLike | None],
     rank: int = 0,
+    discards: bool = False,
 ) -> Registration:
     shares = {}
     written = {output.grid for output in spec.outputs.values()}
@@ -174,10 +176,9 @@ def register(
         if any(read.grid == name and read.budget for read in spec.inputs.values()):
             is_alone = spec.ranks == 1 and share.cells.is_whole
             share = share.among(owned_cells([share])) if is_alone else _with_repeats(share, grid)
-        if grid.radius != EARTH_RADIUS and any(
-            read.grid == name and read.areas == "model" for read in spec.inputs.values()
-        ):
-            share = structs.replace(share, radius=grid.radius)
+        if any(read.grid == name and read.areas == "model" for read in spec.inputs.values()):
+            radius = UNSET if grid.radius == EARTH_RADIUS else grid.radius
+            share = structs.replace(share, radius=radius, discards=discards or UNSET)
         shares[name] = share
     return Registration(shares)
 

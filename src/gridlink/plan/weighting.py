@@ -76,6 +76,8 @@ def weighting(
             _refuse_overruns(source, target, field_group.extensive)
     rounded, given = np.zeros(len(target), bool), target
     in_model_areas = method in CONSERVING and read.areas == "model" and not field_group.extensive
+    if share.discards is True and source.model_area is None and target.model_area is None:
+        in_model_areas = False  # They went with the model that a stand-in replaces.
     if moves_strays := method in CONSERVING and read.strays == "nearest":
         assert share.around is not None  # An integral must arrive only once, at a seam too.
         target, grid = closed(target, share.around), closed(share.around, share.around)

@@ -14,6 +14,14 @@ def request(folder: Path) -> Path:
     return folder / "widen"
 
 
+def missed(folder: Path, component: str) -> Path:
+    """Has a file HISTORY.TIME for each put with values that the sample of a stand-in's mask missed.
+
+    HISTORY is the number of rewinds until then, and TIME the last cut that would forget the put.
+    """
+    return folder / f"{component}.missed"
+
+
 def note(folder: Path, old: str, new: str, how: str = WIDENED) -> None:
     """The grids with these digests differ only in their masks."""
     (notes := folder / how).mkdir(ONLY_OWNER_WRITES, exist_ok=True)

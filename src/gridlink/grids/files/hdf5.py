@@ -13,6 +13,7 @@ import threading
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from itertools import takewhile
 from pathlib import Path
 from typing import BinaryIO
@@ -21,7 +22,8 @@ log = logging.getLogger(__name__)
 _SLOW = 5.0
 """Seconds for an opening."""
 _LONGEST_APPEND = 60.0
-"""Seconds for which a writer is waited for."""
+"""Seconds for which a writer is waited for, at least."""
+_patience = ContextVar("patience", default=0.0)
 _SEARCHED = 4 << 20
 """Bytes at each end of the file. Heaps are written when variables are defined."""
 
@@ -86,11 +88,20 @@ def _walk(stream: BinaryIO, starts: Iterable[int]) -> None:
                 walked = min(walked + step, end)
 
 
+@contextmanager
+def awaiting_writers(seconds: float) -> Iterator[None]:
+    token = _patience.set(seconds)
+    try:
+        yield
+    finally:
+        _patience.reset(token)
+
+
 def await_writer(path: Path, since: float) -> bool:
     """Whether one had the file locked, and has let it go in time. `since` is a monotonic time."""
     was_locked = False
     with suppress(OSError), path.open("rb") as stream:
-        while time.monotonic() < since + _LONGEST_APPEND:
+        while time.monotonic() < since + max(_LONGEST_APPEND, _patience.get()):
             with suppress(BlockingIOError):
                 fcntl.flock(stream, fcntl.LOCK_SH | fcntl.LOCK_NB)
                 return was_locked
