@@ -6,6 +6,7 @@ import pickle
 import shutil
 import sys
 from contextlib import contextmanager, nullcontext
+from datetime import timedelta
 
 import numpy as np
 import pytest
@@ -441,3 +442,14 @@ def test_without_notes_a_rank_has_sources_once_a_frame_shows_them(story, tape):
     for t, answer in (0, None), (10, True):
         link.get("ocean", t)
         assert link.has_sources("ocean") is answer
+
+
+def test_a_recorded_get_takes_the_timeouts_that_any_other_does(story, tape):
+    air = tape.record(run := story(pair()))
+    with pytest.raises(gridlink.Timeout):
+        air.get("ocean", 0, timedelta(milliseconds=100))
+    with pytest.raises(gridlink.UsageError, match=r'get\("ocean", t=0\): timeout is a number'):
+        air.get("ocean", 0, "1s")
+    put(run.link("ocean"), 0)
+    got = air.get("ocean", 0, timedelta(minutes=1))["x"].tolist()
+    assert tape.replay().get("ocean", 0, timedelta(minutes=1))["x"].tolist() == got

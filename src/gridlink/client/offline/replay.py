@@ -13,6 +13,7 @@ from typing import Any
 
 import numpy as np
 
+from gridlink.client.calls.turns import seconds_of
 from gridlink.client.frame import Deliver, Frame, Keep, Out, unchanged
 from gridlink.client.link import Link, Receipt
 from gridlink.client.model_time import model_time
@@ -153,7 +154,8 @@ class RecordingLink(Link):
         keep: Keep = unchanged,
         deliver: Deliver = unchanged,
     ) -> Frame:
-        deadline = inf if timeout is None else clock.monotonic() + timeout
+        with self._naming("get", input, t):
+            deadline = inf if timeout is None else clock.monotonic() + seconds_of(timeout)
 
         def record(frame: Frame) -> Frame:
             if input not in self._noted and self.has_sources(input) is not None:
