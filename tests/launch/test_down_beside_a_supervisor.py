@@ -7,6 +7,7 @@ import pytest
 from gridlink import RunStopped
 from gridlink.launch import local
 from gridlink.launch.launcher import LocalLauncher
+from gridlink.launch.supervisor import AT_CUT
 from gridlink.launch.supervisor import run as run_job
 from tests.launch.runs import STEPS
 from tests.launch.test_run import supervise
@@ -88,3 +89,23 @@ def test_a_machine_that_comes_back_to_a_finished_job_has_not_failed(start_run, f
     run = start_run(LAGGING, up=False)
     with nullcontext() if finished else pytest.raises(RunStopped):
         assert run_job(Late(run.spec, run.folder), cwd=run.path) == 0
+
+
+@pytest.mark.parametrize("has_ranks", [True, False])
+def test_such_a_machine_does_not_take_a_job_of_a_chain_for_the_last(start_run, has_ranks):
+    class Late(LocalLauncher):
+        def tasks(self):
+            return super().tasks() if has_ranks else []
+
+        def announce_relaunch(self, *_):
+            pass
+
+        def start(self):
+            super().start()
+            local.down(self.folder)
+
+        def has_finished(self):
+            return True
+
+    run = start_run(LAGGING, up=False)
+    assert run_job(Late(run.spec, run.folder), cwd=run.path, length=10) == AT_CUT
