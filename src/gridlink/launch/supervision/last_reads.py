@@ -2,10 +2,9 @@
 
 import logging
 
-from gridlink.client import admin
-from gridlink.cluster.metadata import COMMON, ClusterMetadata
+from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.errors import RunStopped, Timeout
-from gridlink.launch.supervision.survey import PATIENCE, Survey
+from gridlink.launch.supervision.survey import Survey
 from gridlink.launch.supervision.waking_clock import WakingClock
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.status import Status
@@ -51,7 +50,8 @@ class LastReads:
         return True
 
     def _look(self) -> set[tuple[str, int, int]] | None:
-        view = admin.browse(self._folder, max(self._lost, PATIENCE), COMMON)
+        if (view := self._survey.records()) is None:
+            return None
         consumers = {coupling.consumer for coupling in view.couplings.values()}
         if not (guests := set(filter(view.is_guest, consumers))):
             return set()
