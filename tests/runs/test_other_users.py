@@ -189,8 +189,7 @@ def test_a_launcher_s_temporary_folder_is_new_private_and_removed(story, tmp_pat
         f'#!/bin/sh\nstat -c "%a %n" "$OMPI_MCA_orte_tmpdir_base" >> {tmp_path}/folders\n'
     )
     launcher.chmod(0o700)
-    text = f'[components.ocean]\nranks = 1\ncommand = "{launcher} -n 1 true"\n'
-    run = story(text + 'outputs.out = { every = 10, fields = ["x"] }\n', up=False)
+    run = story(f'[components.ocean]\nranks = 1\ncommand = "{launcher} -n 1 true"\n', up=False)
     for _ in range(2):
         assert cli("run", run.file, "--dir", run.dir).returncode == 0
     modes, paths = zip(
