@@ -170,7 +170,8 @@ def test_nobody_waits_for_a_stand_in_whose_command_ends_without_joining(tmp_path
     rest = rest.replace('inputs.in = "files.out"', "")
     assert not job(tmp_path, "chain", paths[:1], rest).returncode
     done = job(tmp_path, "chain", paths, rest, program="true")
-    assert (done.returncode, done.stdout.count("] read ")) == (0, 8), done.stderr
+    assert (done.returncode, done.stdout.count("] read ")) == (1, 8), done.stderr
+    assert "files rank 0 gave the status 0, but had not joined" in done.stderr
 
 
 def test_a_model_that_stopped_past_its_checkpoint_has_the_new_cells_after_a_rewind(tmp_path):
