@@ -12,8 +12,8 @@
 | 04 | An archive was refused after a rewind and two changes of ranks | The rewind left the abandoned days' digests | It removes them |
 | 07 | Renaming `v` took the month's mean of `u` | A meaning had the reader's names for the pair | It has the producer's |
 
-The script of 03 still fails, as it did before those fixes: its idle rank is so far behind that the refusal of `parts8/07` meets it.
-That has an expected failure in tests/known_issues/test_idle_ranks.py, which also tries the advice.
+The script of 03 went on failing for a while: its idle rank is so far behind that the refusal of `parts8/07` met it.
+Its test is `test_a_mask_widens_however_far_behind_that_rank_is`.
 05, 06 and 08 are what the fixes of `parts9/01`, `parts9/05` and `parts9/03` had left. They stay open, as those files say, but for 06 in a branch.
 
 **Cost.** None.

@@ -35,7 +35,7 @@ A replay of the archiver with its run stopped ends after `timeouts.lost` with "s
 up each job for minutes, and masking nothing, as a first job does, would end the filling of land. The stand-in now notes the put. Once a rewind has
 gone back before it, each job reads every record, and the mask widens as for any later file. That costs only such runs their minutes.
 
-Going on without a rewind was built first: the note asked for a carryover, and `gridlink run` began again. It exited with 0 and the values missing. The rank
+Going on without a rewind was [built first](../paths/widen-at-once-for-a-missed-record.patch): the note asked for a carryover, and `gridlink run` began again. It exited with 0 and the values missing. The rank
 that had found them had no unmasked cell, so nobody had waited for it, and the other ranks had put and read on. The note also raced with a rank that was
 still joining, which then made another mask. Noting the cells was rejected: they would stay unmasked after a faulty file had been replaced.
 

@@ -16,7 +16,7 @@ rejected: other files with other dates may be meant to count from their own begi
 **Left.** 0.4.0 wrote no note, so the first job after it is not checked. Nor are files with `--cycle`. At first `gridlink branch` did not copy the note
 either, as another tester found (`parts10/06`). It now does, which `test_nor_do_they_in_a_branch` shows.
 
-**Tests.** `test_without_a_start_files_that_begin_later_do_not_shift_the_series`, and tests/known_issues/test_files_and_settings.py.
+**Tests.** `test_without_a_start_files_that_begin_later_do_not_shift_the_series`, and `test_later_files_do_not_shift_the_series_in_the_first_job_after_0_4_0`.
 
 **Closed.** Saved puts with no note are now refused too, and files with `--cycle` are noted. The new `--origin DATE` states time 0 once, in place of removing the note.
 It also lets a chain go on without its oldest files. Test: `test_later_files_go_on_from_the_origin_that_is_stated`.

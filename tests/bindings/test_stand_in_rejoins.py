@@ -413,3 +413,31 @@ def test_a_rank_that_has_no_cells_and_makes_no_gets_does_not_keep_the_mask(start
     up_anew(run)
     run.start(gridlink_command("stand-in", "files", old, new)).result()
     assert counts(range(1, 5)) == [3, 3, 3, 6]
+
+
+@pytest.mark.parametrize("readers", [1, 2])
+def test_a_mask_widens_however_far_behind_that_rank_is(start_run, tmp_path, readers):
+    def counts(days):
+        with (
+            run.join("model", rank=0, grid=grid, cells=grid.index) as busy,
+            run.join("model", rank=1, grid=grid, cells=np.arange(0)) as idle,
+        ):
+            links = (idle, busy)[-readers:]
+            return [r.get("in", d * DAY, timeout=60)["x"].count() for d in days for r in links]
+
+    text = "ranks = 2".join(run_file('["x"]', read="max_behind = 2").rsplit("ranks = 1", 1))
+    run, grid, (old, new) = start_run(text), grid_of(4), spreading_ice(tmp_path)
+    first = run.start(gridlink_command("stand-in", "files", old))
+    counts(range(4)), first.result(), up_anew(run)
+    later = run.start(gridlink_command("stand-in", "files", old, new, "--until", "4d"))
+    assert later.wait() == 0, later.output
+    assert counts([4])[-1] == 6
+
+
+def test_later_files_do_not_shift_the_series_in_the_first_job_after_0_4_0(start_run, tmp_path):
+    paths = saved([dataset(np.ones((3, 2, 4)), days=range(d, d + 3)) for d in (0, 3, 6)], tmp_path)
+    run = start_run(run_file(start="", read="max_behind = 9"))
+    run.start(gridlink_command("stand-in", "files", paths[0])).result()
+    (run.dir / "files.origin").unlink()  # That release wrote none.
+    later = run.start(gridlink_command("stand-in", "files", *paths[1:]))
+    assert later.wait(), "the seventh day is put as the fourth"

@@ -12,7 +12,6 @@ from tests.bindings.test_forcing_dates import opened
 from tests.bindings.test_forcing_fields import ONES, SOUTH
 from tests.bindings.test_forcing_times import uniform
 from tests.bindings.test_stand_in_rejoins import job, up_anew
-from tests.harness import gridlink_command
 from tests.known_issues.verdict import open_bug, outcome, promised
 
 
@@ -49,15 +48,6 @@ def test_a_mask_widens_for_a_record_that_the_sample_missed(start_run, tmp_path, 
         up_anew(run)
         error = outcome(stand_in, RunHandle(run.dir), "files", Forcing(paths, until=DAY))
     promised(error is None, error)
-
-
-def test_later_files_do_not_shift_the_series_in_the_first_job_after_0_4_0(start_run, tmp_path):
-    paths = saved([dataset(np.ones((3, 2, 4)), days=range(d, d + 3)) for d in (0, 3, 6)], tmp_path)
-    run = start_run(run_file(start="", read="max_behind = 9"))
-    run.start(gridlink_command("stand-in", "files", paths[0])).result()
-    (run.dir / "files.origin").unlink()  # That release wrote none.
-    later = run.start(gridlink_command("stand-in", "files", *paths[1:]))
-    promised(later.wait(), "the seventh day is put as the fourth")
 
 
 def test_full_cover_that_is_packed_in_single_precision_is_no_more_than_1(tmp_path):

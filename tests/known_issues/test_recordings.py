@@ -18,23 +18,13 @@ from tests.apps.test_what_an_edit_inherits import TWO_RANKS
 from tests.harness import PATIENCE, results, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import stored
-from tests.runs.stories import GRID, SOUTH, pair, put, read
+from tests.runs.stories import GRID, pair, put, read
 from tests.runs.test_copy_on_another_file_system import recorded_job
 from tests.runs.test_identity import copy, stopped
-from tests.runs.test_recording_is_faithful import NORTHERN_SEA, tape
+from tests.runs.test_recording_is_faithful import tape
 from tests.runs.test_recording_of_own_corners import columns, first_frames
 
 __all__ = ["tape"]
-
-
-def test_a_replay_of_0_4_0_knows_which_ranks_had_sources(story, tape):
-    run = story(pair())
-    put(run.link("ocean", grid=NORTHERN_SEA), 0)
-    tape.record(run).get("ocean", 0, timeout=60)
-    (note,) = tape.path.rglob("*.sourceless")
-    note.unlink()  # That release wrote none.
-    (south := tape.replay(cells=SOUTH)).get("ocean", 0)
-    promised(not south.has_sources("ocean"), "a rank over land has sources")
 
 
 @open_bug("known/15")

@@ -453,3 +453,13 @@ def test_a_recorded_get_takes_the_timeouts_that_any_other_does(story, tape):
     put(run.link("ocean"), 0)
     got = air.get("ocean", 0, timedelta(minutes=1))["x"].tolist()
     assert tape.replay().get("ocean", 0, timedelta(minutes=1))["x"].tolist() == got
+
+
+def test_a_replay_of_0_4_0_knows_which_ranks_had_sources(story, tape):
+    run = story(pair())
+    put(run.link("ocean", grid=NORTHERN_SEA), 0)
+    tape.record(run).get("ocean", 0, timeout=60)
+    (note,) = tape.path.rglob("*.sourceless")
+    note.unlink()  # That release wrote none.
+    (south := tape.replay(cells=SOUTH)).get("ocean", 0)
+    assert not south.has_sources("ocean"), "a rank over land has sources"
