@@ -26,6 +26,8 @@ it is negative. No spec, fingerprint, piece or recording changes.
 components. So an input with a direction has revision 4 of the weights, and goes through the usual changeover: its plain
 blend lasts to the first read that no rank has made, and whose window 0.6.0 had not begun. The protocol is as it was.
 
+`between` follows the later of its two served reads: the earlier release can have made a get only if it served both.
+
 Raising the revision for all inputs was simpler, but would plan every stored run again, and expose it to this release's new
 refusals. Keeping the plain blend for good in stored runs would leave them wrong.
 

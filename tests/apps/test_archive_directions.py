@@ -9,6 +9,7 @@ import xarray
 from gridlink import Grid
 from tests.apps.test_archive import start_archiver
 from tests.harness import gridlink_command, results, wait_until
+from tests.runs.test_edits import edit
 
 GRID = Grid.rectilinear([0, 270, 360], [-90, 90])
 LIVE = "running", "waiting"
@@ -90,6 +91,31 @@ def test_so_is_that_of_an_expression_in_either_unit(start_run, unit):
     results([archiver])
     month = xarray.load_dataset(run.dir / "archive/monthly/wind_2030-02.nc")
     np.testing.assert_allclose(month.d, 10 * factor)
+
+
+def test_a_month_keeps_the_producers_range_and_the_number_of_bare_cells(start_run):
+    run = start_run(AIR + ARCHIVER.replace(" }", ", fill = -999 }"))
+    archiver = start_archiver(run, "--monthly", "--grid", "2x1")
+    with run.join("air", grid=Grid.rectilinear([0, 45, 90], [-90, 90])) as link:
+        for n in range(56):
+            put(link, [n], [[179, 179, -170, -170, 179, 179, 179][n % 7]] * 2)
+    results([archiver])
+    month = xarray.load_dataset(run.dir / "archive/monthly/wind_2030-02.nc")
+    np.testing.assert_allclose(np.sort(month.d, axis=None), [-999, -177.86], atol=0.01)
+
+
+def test_a_month_follows_an_edit_of_its_units(start_run):
+    run = start_run(AIR + ARCHIVER, up=False)
+    for steps in range(10), range(10, 56):
+        run.up()
+        archiver = start_archiver(run, "--monthly")
+        with run.join("air", grid=GRID) as link:
+            put(link, steps)
+        results([archiver])
+        run.down()
+        edit(run, AIR + ARCHIVER.replace(" }", ', fields = { t = {}, d.units = "rad" } }'))
+    month = xarray.load_dataset(run.dir / "archive/monthly/wind_2030-02.nc")
+    np.testing.assert_allclose(month.d, np.radians(10))
 
 
 def test_a_guests_series_may_gain_monthly_means(start_run):

@@ -208,11 +208,42 @@ def test_its_totals_are_known_without_bounds_too(files, why, tmp_path):
         redated("inttime,2030-01-01,00:00:00,1mon -monmean"),
         redated("selday,1 -daymean"),
         redated("sub a.nc -timmean"),
+        redated("sub s.nc -monmean"),
+        [each.rename(x="y").assign(x=each.x) for each in redated("setday,1 -monmean")],
         redated("setday,1 -monmean", "time: point"),
     ],
 )
 def test_other_records_with_no_bounds_stay_snapshots(files, tmp_path):
     assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
+
+
+@pytest.mark.parametrize("command", ["setday,1 -monmean", "ifthen m.nc -setday,1 -monmean"])
+def test_the_option_overrules_a_history(command, tmp_path):
+    with pytest.raises(ConfigError, match="give --stamped instant"):
+        opened(redated(command), tmp_path, rain("1d"))
+    (other := tmp_path / "other").mkdir()
+    data = opened(redated(command), other, rain("1d"), stamped="instant")
+    assert put(data, MONTHS[:-1]) == NUMBERS
+
+
+def test_means_dated_anew_are_asked_about_if_each_has_its_file(tmp_path):
+    (data,) = redated("setday,1 -monmean")
+    with pytest.raises(ConfigError, match="--stamped start"):
+        opened([data.isel(time=[n]) for n in range(12)], tmp_path, rain("1d"))
+
+
+@pytest.mark.parametrize("division", ["divdpm", "divc,30"])
+def test_a_sum_that_was_divided_before_it_was_dated_anew_is_a_mean(division, tmp_path):
+    data = opened(redated(f"setday,1 -{division} -monsum"), tmp_path, rain("1d"), stamped="start")
+    assert put(data, [30.25]) == [1.5]
+
+
+@pytest.mark.parametrize(("day", "stamped"), [(15, None), (1, "start")])
+def test_months_dated_anew_may_keep_their_clocks(day, stamped, tmp_path):
+    """CDO dates a month of 6-hourly values at 09:00 or at 21:00, by its length."""
+    stamps = np.array(MONTHS[:-1]) + day - 1 + np.where(np.diff(MONTHS) % 2, 9, 21) / 24
+    files = monthly("", None, stamps, f"Mon: cdo setday,{day} -monmean a.nc b.nc")
+    assert put(opened(files, tmp_path, rain("1d"), stamped=stamped), [30.25]) == [1.5]
 
 
 def test_a_mean_of_daily_totals_is_put_daily(tmp_path):

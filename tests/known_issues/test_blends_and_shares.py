@@ -8,7 +8,7 @@ from gridlink import ConfigError, Grid
 from gridlink.config.spec import FieldSpec
 from gridlink.regrid.export import write_map
 from tests.bindings.test_forcing_dates import opened
-from tests.bindings.test_totals_and_means import monthly, rain
+from tests.bindings.test_totals_and_means import monthly, rain, redated
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.oasis.jobs import Boxes
 from tests.oasis.test_weights_of_odd_grids import regrid
@@ -28,6 +28,15 @@ def test_a_mean_of_totals_is_refused_in_a_merges_second_variable(tmp_path):
     (data,) = monthly("time: sum", history=history)
     got = outcome(opened, [data.rename(x="snow").assign(x=data.x)], tmp_path, rain("1month"))
     promised(isinstance(got, ConfigError), "it is put as the month's total")
+
+
+@pytest.mark.parametrize(
+    "files", [redated("setday,1 -monmean", "time: point"), redated("setday,1 -timselmean,30")]
+)
+@open_bug("clients40/04")
+def test_all_means_that_cdo_has_dated_anew_are_asked_about(files, tmp_path):
+    got = outcome(opened, files, tmp_path, rain("1d"))
+    promised(isinstance(got, ConfigError), "they are put as snapshots")
 
 
 @open_bug("a-part-of-a-daily-total")

@@ -1,5 +1,6 @@
 """A part's share of a cell is of its area, whatever map it comes through."""
 
+import netCDF4
 import numpy as np
 import pytest
 from msgspec import UNSET
@@ -35,6 +36,17 @@ def test_an_interpolation_is_refused_only_where_it_has_coasts(tmp_path, method):
     planned(tmp_path, method, None)
     with pytest.raises(ConfigError, match="share of a coastal cell"):
         planned(tmp_path, method, [1, 0])
+
+
+@pytest.mark.parametrize("mask", [None, [1, 1, 0]])
+def test_a_runoff_map_keeps_its_water_whatever_its_method_is_called(tmp_path, mask):
+    rivers, sea = band(0, 1, 2, 3, mask=mask), band(0, 2, 6, mask=[0, 1])
+    write_map(tmp_path / "map.nc", "conservative", rivers.cells(), sea.cells(), 1, np.inf)
+    with netCDF4.Dataset(tmp_path / "map.nc", "a") as file:
+        file.map_method, file.normalization = "nearest neighbor smoothing", "conservative"
+    part = gets_of(parse(RUN, tmp_path / "run.toml").components, "b")["in"].parts["sea"]
+    values, share = Exchange(part, rivers, sea).read({"x": np.array([1.0, 1, 0])})["x"]
+    assert (values * share * sea.area.ravel()).sum() == pytest.approx(rivers.area[0, :2].sum())
 
 
 @pytest.mark.parametrize("method", ["bilinear", "nearest", "patch"])

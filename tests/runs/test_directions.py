@@ -61,6 +61,35 @@ def test_a_merge_does_too(story, normalize, land):
     holds(frame, "x", [355, 330, 5, 40, np.nan], [1, 1, 1, 0.5, 0])
 
 
+def merged(story, land, normalize, sea_put, land_put):
+    """The consumer's cell has two of sea and two of land, and is a third bare."""
+    run = story(f"""
+        components.a = {{ ranks = 1, outputs.out = {{ every = 1, {WIND} }} }}
+        components.c = {{ ranks = 1, outputs.out = {{ every = 1, {land} }} }}
+        [components.b]
+        ranks = 1
+        inputs.in = {{ merge = {{ sea = "a.out", land = "c.out" }}, normalize = "{normalize}" }}
+    """)
+    run.link("a", grid=band(0, 1, 2)).put("out", 0, {"x": row(*sea_put)})
+    run.link("c", grid=band(2, 3, 4)).put("out", 0, {"x": row(*land_put)})
+    return run.link("b", grid=band(0, 6)).get("in", 0)
+
+
+@pytest.mark.parametrize("normalize", ["covered", "cell"])
+@pytest.mark.parametrize(
+    ("sea", "land", "mean"),
+    [((80, 280), (180, 180), 180), ((90, 270), (10, 10), 10), ((90, 270), (0, 180), 135)],
+)
+def test_a_part_whose_sources_disagree_counts_for_less(story, normalize, sea, land, mean):
+    holds(merged(story, WIND, normalize, sea, land), "x", mean)
+
+
+def test_directions_that_cancel_are_not_scaled_to_the_cell(story):
+    inputs = {"half": (band(0, 4), 'normalize = "cell"')}
+    frames = first_frames(story, WIND, band(0, 1, 2), [{"x": row(90, 270)}], **inputs)
+    holds(frames["half"], "x", 180, 0.5)
+
+
 @pytest.mark.parametrize(("gains", "means"), [(True, [185, 5]), (False, [185, 185])])
 def test_a_standard_name_may_be_edited_amid_a_mean(story, gains, means):
     def job(times):

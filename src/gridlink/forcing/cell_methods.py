@@ -1,6 +1,7 @@
 """What a variable's records are in time: snapshots, means, sums or the like."""
 
 import re
+from collections.abc import Callable
 from itertools import takewhile
 
 import numpy as np
@@ -21,6 +22,7 @@ _PATH = re.compile(r" (?!-)[^\s,]*(\.[A-Za-z]|/)|(?<=add|sub|mul|div) (?=\w)")
 """A word with an extension or a slash, or else the first operand of arithmetic."""
 _FILE = re.compile(r"(?<= )[^-\s]\S*")
 _DROPS_VARIABLES = re.compile(r"\b((sel|del|split)(name|var|code|param)|select|delete|expr|ncks)")
+_DIVISION = re.compile(r"[ -]div(?:dp[my]|c,(\d+)(?:\.0*)?) ")
 _SUM = re.compile(r"time ?: *sum\b")
 _STATES = ("K", "Pa", "1", "psu")
 _COUNTS = ("", "1")
@@ -28,6 +30,7 @@ _AMOUNTS = ("m", "m3", "kg", "kg m-2", "J m-2")
 _HOURS = {"hour": 1, "day": 24, "mon": 720, "seas": 2160, "year": 8760, "yearmon": 8760}
 _USUAL_HOURS = (1, 3, 6, 12, 24, 730)
 """The periods of totals."""
+_ANY_WIDTH = 1 << 40
 _DAYS = {"muldpm": 30, "muldpy": 365}
 
 
@@ -66,26 +69,39 @@ def after_cdo(file: File, variable: str, method: str, stamps: Ints, bounds: Ints
     return last if last and method == "point" and not (is_amid or is_merged) else method
 
 
-def periods_by_cdo(file: File, stamps: Ints) -> Ints | None:
+def periods_by_cdo(file: File, stamps: Ints, of_all_files: Callable[[], Ints]) -> Ints | None:
     """For records with no bounds: one step from each, if the history shows a statistic of that.
 
     CDO writes no bounds if it has dated them anew in the same command, as in `setday,1 -monmean`.
+    Another operand's statistic shows nothing, unless the first was only a mask.
     """
-    if len(steps := np.diff(np.unique(stamps))):
-        width = int(np.sort(steps)[len(steps) // 2])
-        found = (
-            step for line in _commands(file) for step in _own_steps(line, width, _OR_NEW_TIMES)
-        )
-        last = next(found, None)
-        if last and not last[1] and abs(_HOURS.get(last[2], 0) * 3600 - width) < width / 10:
-            return np.column_stack([stamps, stamps + width])
-    return None
+    found = (
+        step
+        for line in _commands(file)
+        for step in _own_steps(line, _ANY_WIDTH * ("ifthen " in line), _OR_NEW_TIMES)
+    )
+    if not (last := next(found, None)) or last[1] or last[2] not in _HOURS:
+        return None
+    if not len(steps := np.diff(np.unique(stamps if len(stamps) > 1 else of_all_files()))):
+        return None
+    width = int(np.sort(steps)[len(steps) // 2])
+    is_theirs = abs(_HOURS[last[2]] * 3600 - width) < width / 10
+    return np.column_stack([stamps, stamps + width]) if is_theirs else None
 
 
 def unbounded_after_cdo(file: File, variable: str, method: str, periods: Ints) -> str:
     """As `after_cdo`. A label of snapshots stands, since it is then the only way to say so."""
     found = after_cdo(file, variable, method or "point", periods[:, 0], periods)
-    return method if "point" in (method, found) else found
+    may_be_merged = _is_by_xarray(file, variable) and variable != _first(file, variable)
+    if "point" in (method, found) or (may_be_merged and not method and found != "sum"):
+        return method
+    return (method or "mean") if found == "sum" and _is_divided_since(file) else found
+
+
+def _is_divided_since(file: File) -> bool:
+    """Whether a division by a count has followed the history's last sum."""
+    later = re.split(r"sum[ ,]", file.text(None, "history"))[0]
+    return any(not count or _is_a_count(float(count)) for count in _DIVISION.findall(later))
 
 
 def _last_by_cdo(file: File, bounds: Ints) -> tuple[str, bool]:

@@ -39,6 +39,7 @@ class Record:
     is_doubtful: bool = False
     within_days: str = ""
     is_unlabelled: bool = False
+    is_inferred: bool = False
 
     def __str__(self) -> str:
         return f"record {self.number} of {self.field.path}"
@@ -72,7 +73,9 @@ def records_of(field: StoredField, axis: TimeAxis) -> list[Record]:
         )
     rows = np.column_stack([times, ends]).tolist()
     labels = axis.method, axis.calendar, axis.is_doubtful, axis.within_days, axis.is_unlabelled
-    return [Record(t, a, b, field, n, *labels) for n, (t, a, b) in enumerate(rows)]
+    return [
+        Record(t, a, b, field, n, *labels, axis.is_inferred) for n, (t, a, b) in enumerate(rows)
+    ]
 
 
 def placed(
@@ -128,7 +131,12 @@ def _meant_by(stamped: Stamped, records: list[Record]) -> set[str]:
 
 
 def _as_stated(record: Record, stamped: Stamped | None) -> Record:
-    """The option overrules GRIB's label, which tools leave in place when they take means."""
+    """The option overrules GRIB's label, which tools leave in place when they take means.
+
+    It also overrules a history, which may be another variable's.
+    """
+    if record.is_inferred and stamped == "instant":
+        return replace(record, method="point")
     is_mean = (stamped or record.field.step_type or "instant") != "instant"
     if stamped and record.method and record.is_statistic != is_mean:
         raise ConfigError(
@@ -218,6 +226,8 @@ def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) 
             f'{bare[0].field.path}: "{bare[0].field.variable}" is a {bare[0].method} over time, '
             "but has no time bounds to say over which. Say where in its interval each record is "
             "dated, with --stamped start, middle or end."
+            + " If the file's history misleads, and they are snapshots, give --stamped instant."
+            * bare[0].is_inferred
         )
     share = {"start": 0.0, "middle": 0.5, "end": 1.0}[stamped or "middle"]
     if months and _follows_months(dates, steps, months, share):
@@ -235,9 +245,9 @@ def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) 
 
 
 def _months_in(step: int) -> int:
-    """0 unless it is a whole number of them."""
+    """0 unless it is a whole number of them. `cdo setday` leaves each record its own clock."""
     months = round(step / _DAY / 30)
-    return months if 28 * months <= step / _DAY <= 31 * months else 0
+    return months if 28 * months - 1 < step / _DAY < 31 * months + 1 else 0
 
 
 def _is_in_the_middle(dates: Any, step: int) -> bool:

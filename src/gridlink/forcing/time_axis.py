@@ -2,6 +2,7 @@
 
 import re
 import warnings
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -52,10 +53,24 @@ class TimeAxis:
     """Nothing in the file says whether it has means or snapshots."""
     is_doubtful: bool = False
     """It may be a climatology, and does not say whether it has means or snapshots."""
+    periods: Ints | None = None
+    """With no bounds: a step from each stamp, if CDO's history shows a statistic that long."""
+    is_inferred: bool = False
+    """Only that history tells its `method`."""
 
 
-def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) -> TimeAxis:
-    """`name` is the coordinate. If the records repeat `yearly`, their calendar may be any."""
+def read_axis(
+    run: RunSpec,
+    file: File,
+    variable: str,
+    name: str,
+    yearly: bool,
+    all_stamps: Callable[[], Ints] = lambda: np.zeros(0, np.int64),
+) -> TimeAxis:
+    """`name` is the coordinate. If the records repeat `yearly`, their calendar may be any.
+
+    Only `all_stamps`, those of all the variable's files, show how far apart single records lie.
+    """
     _refuse_forecast(file, variable, name)
     stamps = file.numbers(name).reshape(-1)
     seasons = file.text(name, "climatology")
@@ -91,9 +106,10 @@ def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) 
     has_bounds, methods = (seconds[:, 1] < seconds[:, 2]).any(), time_methods(file, variable, name)
     method, labels = over_its_bounds(methods), file.text(variable, "cell_methods").lower()
     is_unlabelled = not (method or is_snapshot_by_default(file, variable, name))
+    stated, periods = method, None if bounds else periods_by_cdo(file, seconds[:, 0], all_stamps)
     if has_bounds:
         method = after_cdo(file, variable, method, seconds[:, 0], seconds[:, 1:])
-    elif not bounds and (periods := periods_by_cdo(file, seconds[:, 0])) is not None:
+    elif periods is not None:
         method = unbounded_after_cdo(file, variable, method, periods)
     return TimeAxis(
         seconds[:, 0],
@@ -103,6 +119,8 @@ def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) 
         is_climatology=seasons in file,
         within_days=methods[0] if methods and re.search("(within|over) days", labels) else "",
         is_unlabelled=is_unlabelled,
+        periods=periods,
+        is_inferred=bool(method) and not (stated or has_bounds),
     )
 
 

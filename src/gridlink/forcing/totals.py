@@ -11,7 +11,7 @@ from gridlink.config.times.periods import Period
 from gridlink.config.units import is_rate
 from gridlink.dates import DAY
 from gridlink.errors import ConfigError
-from gridlink.forcing.cell_methods import is_mean_by_cdo, periods_by_cdo
+from gridlink.forcing.cell_methods import is_mean_by_cdo
 from gridlink.forcing.cycle import any_year
 from gridlink.forcing.records import Record
 from gridlink.forcing.time_axis import TimeAxis
@@ -27,7 +27,7 @@ def refuse_means_of_totals(file: File, field: StoredField, axis: TimeAxis) -> No
     """CDO leaves them the label of a sum, with the bounds of the mean."""
     if axis.method != "sum" or is_rate(field.units):
         return
-    bounds = periods_by_cdo(file, axis.stamps) if axis.bounds is None else axis.bounds
+    bounds = axis.periods if axis.bounds is None else axis.bounds
     if bounds is None:
         return
     if is_mean_by_cdo(file, field.variable, bounds, _spans_months_of_stamps(axis)):

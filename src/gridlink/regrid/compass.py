@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from gridlink.grids.arrays import Floats
+from gridlink.grids.arrays import Bools, Floats
 from gridlink.grids.polygons import vectors
 from gridlink.grids.portable import arctan2
 from gridlink.regrid.blocks import Column
@@ -50,8 +50,13 @@ def mend(
     lowest = np.where(negatives != 0, -180, 0)
     degrees = (arctan2(y, x).round(12) - lowest) % 360 + lowest
     apart = (_in_degrees(plain, turn) - degrees + 180) % 360 - 180
-    is_wrong = (abs(apart) > _SAME) & (abs(x) + abs(y) > _ROUND_OFF)
+    is_wrong = (abs(apart) > _SAME) & has_direction(means)
     np.copyto(values, degrees * (turn / 360 * factor), where=is_wrong)
+
+
+def has_direction(means: Floats) -> Bools:
+    """False where the directions cancel, or their components are unknown."""
+    return np.asarray(abs(means[0]) + abs(means[1]) > _ROUND_OFF)
 
 
 def _in_degrees(bearings: NDArray[Any], turn: float) -> Floats:

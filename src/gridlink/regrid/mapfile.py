@@ -207,8 +207,17 @@ def interpolates(path: str | os.PathLike[str]) -> bool:
 
 
 def _interpolation(file: File) -> str:
+    """A name does not prove it: CESM's runoff maps say "nearest neighbor", and conserve."""
     method = other_method(file)
-    return "" if not method or _adds_totals(file) else method
+    return method if method and _rows_sum_to_one(file) and not _adds_totals(file) else ""
+
+
+def _rows_sum_to_one(file: File) -> bool:
+    rows, totals = np.zeros(0, np.int64), np.zeros(0)
+    for weight, row in _links(file, target=math.inf):
+        rows, place = np.unique(np.append(rows, row), return_inverse=True)
+        totals = sums(place, np.append(totals, weight), len(rows))
+    return bool((abs(totals - 1) < _SLIVER).all())
 
 
 def with_shares_of_area(

@@ -22,7 +22,15 @@ from gridlink.apps.archive.compass import components, mean_bearing
 from gridlink.apps.archive.meaning import Meaning, quantities, rescaling
 from gridlink.dates import date_of, month_around
 from gridlink.geometry import Floats
-from gridlink.spec import PENDING, Coupling, RunSpec, bearings_as_got, count_due, cut_period
+from gridlink.spec import (
+    PENDING,
+    Coupling,
+    MergedCoupling,
+    RunSpec,
+    bearings_as_got,
+    count_due,
+    cut_period,
+)
 from gridlink.util.durable import sync_folder, write_whole
 
 log = logging.getLogger(__name__)
@@ -145,7 +153,7 @@ class Month:
         self._totals: dict[str, Floats] = {}
         """For each field: the weighted sum, the sum of weights and that of fractions, stacked.
 
-        A direction's two components follow, unless an earlier release began the month.
+        A direction's components follow, unless an earlier release began the month.
         """
         self._quantities: dict[str, str] = {}
         """What each total is a total of."""
@@ -206,11 +214,13 @@ class Month:
         reads = count_due(self._coupling.input.every, *self._reach)
         specs, known, means = self._read.fields.items(), self._unedited(self._totals), {}
         totals = {n: known.get(n, _unknown(s.levels, len(self.cells))) for n, s in specs}
-        for name, (total, weight, _, *vector) in totals.items():
+        for name, (total, weight, fraction, *vector) in totals.items():
             is_weighted = self._by_cover and name not in self._unweighted
             divisor = np.where(weight > 0, weight, 1) if is_weighted else reads
-            turn = self._turns.get(name) if vector else None
-            mean = mean_bearing(vector, total, turn) if turn else total / divisor
+            mean = total / divisor
+            if vector and (turn := self._turns.get(name)):
+                is_number = (fraction == 0) & self._fills_with_a_number(name)
+                mean = np.where(is_number, mean, mean_bearing(vector, turn))
             means[name] = np.ma.masked_array(mean, ~(weight > 0))
         return Frame(
             self._reach[1], self._reach, means, lambda name: np.nan_to_num(totals[name][2]) / reads
@@ -286,10 +296,9 @@ class Month:
             (factor, offset), (total, weight, fraction, *vector) = line, totals[name]
             if line == (1, 0):
                 found[name] = totals[name]
-            elif vector:
-                continue
             elif not offset or (self._by_cover and name not in self._unweighted):
-                found[name] = np.stack([factor * total + offset * weight, weight, fraction])
+                total = factor * total + offset * weight
+                found[name] = np.stack([total, weight, fraction, *vector])
         return found
 
     def _extensive(self) -> set[str]:
@@ -298,6 +307,11 @@ class Month:
     @property
     def _turns(self) -> dict[str, float]:
         return bearings_as_got(self._read)
+
+    def _fills_with_a_number(self, name: str) -> bool:
+        read = self._read
+        fill = read.merge.fill if isinstance(read, MergedCoupling) else read.input.fields[name].fill
+        return isinstance(fill, float)
 
     def _file(self, band: range) -> Path:
         return self._folder / f"{band.start}-{band.stop}.totals"

@@ -71,6 +71,8 @@ class FieldGroupAssembler:
         self.is_staged = finish.stages is not None
         self.bearings = {} if schedule.part.plain_bearings else field_group.bearings
         self._compass = self._of_components(schedule, k) if self.bearings else None
+        self.components: dict[str, Floats] = {}
+        """Of each bearing in the last frame: their means over the valid part of each cell."""
 
     def _of_components(self, schedule: RankSchedule, k: int) -> "FieldGroupAssembler":
         """It makes each bearing's plain mean before any conversion, and its components' means."""
@@ -159,8 +161,18 @@ class FieldGroupAssembler:
                 components = np.asarray(means[_COMPONENTS + name])
                 components = components.reshape(compass.COMPONENTS, *values.shape)
                 factor = np.frombuffer(conversion)[2 * self.planes[name].start] if conversion else 1
+                if self.field_group.arithmetic.by_cell:
+                    share = self._scale(masks, name)
+                    components = components / share
+                    np.divide(values, share, values, where=~compass.has_direction(components))
                 compass.mend(values, plain, components, turn, factor)
+                self.components[name] = components
         return masks
+
+    def _scale(self, masks: Masks, name: str) -> Floats:
+        """What `normalize = "cell"` has multiplied each value by. A filled cell counts whole."""
+        share = self._of_valid(masks, name, np.where(self._finish.cover > 0, self._finish.cover, 1))
+        return np.where(share > 0, share, 1)
 
     def kinds(self, masks: Masks) -> dict[str, bytes]:
         """For each field, which masks its planes have."""
@@ -171,8 +183,10 @@ class FieldGroupAssembler:
 
     @in_standard_mode
     def fraction(self, masks: Masks, name: str) -> Floats:
-        cover, steps = self._finish.cover, self.field_group.arithmetic.steps
-        spec = self.field_group.fields[name]
+        return self._of_valid(masks, name, self._finish.cover)
+
+    def _of_valid(self, masks: Masks, name: str, cover: Floats) -> Floats:
+        spec, steps = self.field_group.fields[name], self.field_group.arithmetic.steps
         if masks is None or not len(cover):
             fraction = cover[None].repeat(planes_of(spec), axis=0)
         else:
@@ -191,7 +205,7 @@ class FrameAssembler:
         self, coupling: Coupling, schedule: RankSchedule, registration: Registration
     ) -> None:
         self._coupling = coupling
-        self._areas = schedule.part.areas
+        self._areas, self.has_plain_bearings = schedule.part.areas, schedule.part.plain_bearings
         self._cells = registration.grids[coupling.input.grid].places.shape
         self._field_groups: Sequence[FieldGroupAssembler] = [
             self._field_group_type(field_group, schedule, k, self._cells, coupling.input.fields)

@@ -23,6 +23,7 @@ from gridlink.config.times.between import Line
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
 from gridlink.regrid.float_mode import in_standard_mode
+from gridlink.upgrade.directions import earlier_line
 from gridlink.wire import messages as m
 
 
@@ -114,6 +115,8 @@ class BetweenInput:
         self._held: dict[int, Frame] = {}
         """The last two served reads. The model never sees their arrays, which it might change."""
         self._lines: dict[str, Line] = {}
+        self._plain_until = -1
+        """An earlier release may have made the gets that need no served read past this one."""
 
     @property
     def wants_building(self) -> bool:
@@ -139,6 +142,8 @@ class BetweenInput:
         for read in sorted({before, last} - self._held.keys()):
             self.cursor.await_holders(read, deadline)  # To ask for a read releases an earlier one.
             frame = served.fetch(read, began, timeout)
+            if served.assembler and served.assembler.has_plain_bearings:
+                self._plain_until = read
             self.cursor.heed_offers()
             words, at, unread = served.commit(read)
             words[at] = unread
@@ -169,9 +174,11 @@ class BetweenInput:
                 values[...], missing[...] = frames[0][name], vars(frames[0][name])["_mask"]
                 continue
             if (line := self._lines.get(name)) is None:
-                line = Line(
-                    np.asarray(one[name]), np.asarray(other[name]), self._turns.get(name, 0)
-                )
+                ends = np.asarray(one[name]), np.asarray(other[name])
+                if after > self._plain_until:
+                    line = Line(*ends, self._turns.get(name, 0))
+                else:
+                    line = earlier_line(self._specs[name], *ends)
                 self._lines[name] = line
             line.at(share, values)
             np.logical_or(vars(one[name])["_mask"], vars(other[name])["_mask"], missing)

@@ -98,6 +98,10 @@ class PartAssembler(ConvertingAssembler):
             for name, kind in field_group.kinds(field_group.masks).items()
         }
 
+    def components(self, name: str) -> Floats | None:
+        """As `FieldGroupAssembler` has them, if this part blends that field as a bearing."""
+        return self._field_groups[self._field_group_of[name]].components.get(name)
+
     def round_off(self, name: str) -> float:
         """How far from the truth a fraction of 1 may be."""
         read = self._coupling.input
@@ -185,16 +189,19 @@ class Merger:
 
     @np.errstate(all="ignore")
     def _mend_bearing(self, name: str, merged: NDArray[Any]) -> None:
-        """It is one if any part says so. Such a part's values never hold their fractions."""
+        """It is one if any part says so. A part whose sources disagree has a shorter vector."""
         blend, turn = self._blends[name], self._turns[name]
         total, plain = reduce(np.add, blend.weights), np.zeros(merged.shape)
         means = np.zeros((compass.COMPONENTS, *merged.shape))
         for k, (part, weight) in enumerate(zip(self.parts, blend.weights, strict=True)):
-            values = part.values[name]
-            if blend.divisors and name not in part.turns:
+            values, own = part.values[name], part.components(name)
+            if own is None and blend.divisors:
                 values = values / blend.divisors[k]
+            components = compass.components(values, turn)
+            if own is not None:
+                np.copyto(components, own, where=~np.isnan(own))
             plain += np.where(weight != 0, weight / total * values, 0)
-            means += np.where(weight != 0, weight / total * compass.components(values, turn), 0)
+            means += np.where(weight != 0, weight / total * components, 0)
         np.copyto(merged, plain, where=total != 0)
         compass.mend(merged, plain, means, turn)
 
