@@ -10,7 +10,7 @@
 **Cause.** `forgives` in `config/command_status.py` counts such a clause only at the command's end, or before a pipe.
 With no end, a producer always has steps left.
 
-**Fix.** A clause that compares `$?` with a number forgives that status wherever it stands. It no longer forgives others, which
+**Fix.** A clause that compares `$?` with a number forgives that status wherever it stands, unless it is a crash's (`jobs41/03`). It no longer forgives others, which
 `(./m || [ $? = 99 ]) | tee log` had let pass. A bare `|| true` still counts only at the end: before another program, the words do not say
 which of the two is the model (`jobs32/02`).
 

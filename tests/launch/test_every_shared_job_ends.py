@@ -41,6 +41,23 @@ def test_a_rank_may_finish_without_joining(shares):
     assert [machine.wait() for machine in start(4)] == [0] * 4
 
 
+@pytest.mark.parametrize("joins", [True, False])
+def test_a_rank_that_its_script_has_left_behind_has_lost_to_join(start_run, joins):
+    etcd_or_skip()
+    ocean = model("ocean", puts=True, command="sh ocean.sh")
+    run, seeds = (
+        start_run(f'timeouts.lost = "{60 if joins else 5}s"\n{ocean}', up=False),
+        free_seeds(),
+    )
+    (run.path / "ocean.sh").write_text("setsid python ocean.py >/dev/null 2>&1 &")
+    write(run, ocean=f"until('heard')\n{OCEAN if joins else ''}")
+    machines = [start_machine(run, seeds, index, f"{index}/3") for index in range(3)]
+    wait_until(lambda: any("rank 0 to join" in each.output or not each.alive for each in machines))
+    (run.path / "heard").touch()
+    assert [machine.wait() for machine in machines] == [0 if joins else 1] * 3
+    assert any("had not joined" in machine.output for machine in machines) != joins
+
+
 def test_a_machine_that_never_comes_ends_each_job_and_then_the_chain(shares):
     run, start = shares
     write(run, ocean="join().close()", extra="join().close()")

@@ -192,6 +192,8 @@ def test_a_status_stays_forgiven_if_another_program_follows(start_run):
         ("(./m || [ $? = 99 ]) | tee log", {99}),
         ("./m || [ $? = 99 -o $? = 3 ] && ./tidy", {3, 99}),
         ("(./fetch || [ $? = 3 ]) && ./m || true", {1, 3, 99}),
+        ("grep x y || [ $? -eq 1 ]; ./m | tee log", set()),
+        ("./m || [ $? -eq 1 ]", {1}),
         ("./m || test -e done", {1, 3, 99}),
         ("./m; [ $? = 1 ] && echo crashed; echo done", set()),
     ],

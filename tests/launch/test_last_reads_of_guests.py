@@ -3,6 +3,7 @@
 import pytest
 
 import gridlink
+from gridlink.client import admin
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import wait_until
 from tests.launch.runs import free_seeds, start_machine
@@ -16,6 +17,13 @@ with join() as link:
     for t in link.times(10):
         link.put("out", t, {"x": [float(t)]})
         link.checkpoint(t + 10)
+"""
+WITH_AN_IDLE_RANK = """
+cells = gridlink.Grid.rectilinear([0, 1], [0, 1]).index.ravel()[rank:]
+with gridlink.join(name, grid=gridlink.Grid.rectilinear([0, 1], [0, 1]), cells=cells) as link:
+    once("joined"), until("attached")
+    for t in () if rank else link.times(10):
+        link.put("out", t, {"x": [float(t)]})
 """
 WAITING = "Waiting for the last reads of notebook"
 
@@ -69,6 +77,20 @@ def test_so_it_does_in_a_job_of_shares(start_run):
     machines = [start_machine(run, seeds, index, f"{index}/3") for index in range(3)]
     read_late(link := guest(run, run.path / "disk0"), machines)
     assert not any("dropped" in machine.result() for machine in machines)
+    link.abort()
+
+
+def test_so_it_does_if_a_rank_with_no_cells_puts_nothing(start_run):
+    run = start_run(
+        f"run.end = 40\n{model('ocean', 2, puts=True, command='python ocean.py')}", up=False
+    )
+    write(run, ocean=WITH_AN_IDLE_RANK)
+    command = job(run)
+    link = guest(run, run.dir)
+    wait_until(lambda: not command.alive or WAITING in command.output)
+    assert [each.behind for each in admin.status(run.folder).inputs] == [4]
+    read_late(link, [command])
+    assert "dropped" not in command.result()
     link.abort()
 
 

@@ -9,6 +9,8 @@ _FORGIVES = re.compile(
 """With nothing after it but a pipe. Otherwise it is another program's failure that is forgiven."""
 _TEST = re.compile(r"\|\|\s*(?:test|\[\[?)\s[^|;&)\n]*")
 _STATUS_IS = re.compile(r"""\$\?"?\s+(?:==?|-eq)\s+["']?(\d+)""")
+_CRASHES = (1, 2, *range(126, 256))
+"""Those of Python and Fortran, and of a shell whose program was not found or was killed."""
 _GROUP = re.compile(r"[({][^(){}]*[)}]")
 _NEXT_STATEMENT = re.compile(r";|[^\s&|({][ \t]*\n")
 _INNER_SHELL = re.compile(r"""\b(?:ba|da|k|z)?sh\s+-\w*c\s+(['"])(.*?)\1""", re.DOTALL)
@@ -24,14 +26,16 @@ def is_only_python(command: str) -> bool:
 def forgives(command: str, status: int | None = None) -> bool:
     """Whether it turns this failing status, or some, into 0 on purpose.
 
-    A clause that names its statuses forgives those wherever it stands, and no others.
+    A clause that names its statuses forgives no others. Unless it covers the whole command, it
+    may be another program's, and so never forgives the status of a crash.
     """
     tests = [test for test in _TEST.findall(command) if _STATUS_IS.search(test)]
-    named = {int(number) for test in tests for number in _STATUS_IS.findall(test)}
     for test in tests:
-        command = command.replace(test, "|| false")
-    is_named = bool(named) if status is None else status in named
-    return is_named or _forgives_all(_shell_words(command).strip())
+        is_named = status is None or str(status) in _STATUS_IS.findall(test)
+        if is_named and status and status not in _CRASHES:
+            return True
+        command = command.replace(test, "|| true" if is_named else "|| false")
+    return _forgives_all(_shell_words(command).strip())
 
 
 def has_pipe(command: str) -> bool:

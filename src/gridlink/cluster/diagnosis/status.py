@@ -163,9 +163,13 @@ def _state(report: RankReport, life: int) -> RankState:
 
 
 def _input(coupling: Coupling, ranks: dict[str, list[RankStatus]]) -> InputStatus:
-    """A rank that nobody needs may be far ahead of the rest, so the slowest producer counts."""
-    spec = coupling.input
-    unsaved = min(rank.outputs.get(spec.output, 0) for rank in ranks[coupling.producer])
+    """A rank that nobody needs may be far ahead of the rest, so the slowest producer counts.
+
+    Or it may have closed without a single call.
+    """
+    spec, producers = coupling.input, ranks[coupling.producer]
+    busy = [rank for rank in producers if rank.state != "closed" or rank.time is not None]
+    unsaved = min(rank.outputs.get(spec.output, 0) for rank in busy or producers)
     readers = [rank for rank in ranks[coupling.consumer] if rank.state != "closed"]
     unread = min((rank.inputs.get(coupling.name, coupling.first) for rank in readers), default=None)
     behind = 0 if unread is None else count_due(spec.every, unread, unsaved + spec.lag)

@@ -59,12 +59,15 @@ class LastReads:
         return None if status is None else self._first_unread(view, status)
 
     def _first_unread(self, view: ClusterMetadata, status: Status) -> set[tuple[str, int, int]]:
-        """The input, rank and time of each live guest's next read, if its puts are saved."""
+        """The input, rank and time of each live guest's next read, if its puts may be saved.
+
+        A producer's furthest rank counts, since one that nobody needs may put nothing.
+        """
         if not self._unsaved:
             for rank in status.ranks:
                 for output, t in rank.outputs.items():
                     key = rank.component, output
-                    self._unsaved[key] = min(t, self._unsaved.get(key, t))
+                    self._unsaved[key] = max(t, self._unsaved.get(key, t))
         live = [r for r in status.ranks if r.state in ("running", "waiting")]
         return {
             (f"{part.consumer}.{part.name}", rank.rank, t)
