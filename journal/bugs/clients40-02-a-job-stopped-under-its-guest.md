@@ -15,4 +15,4 @@ mean whose window the job has only begun.
 
 **Cost.** An idle guest that is left attached holds a finished job for `lost`. Every job asks its coordinator once more.
 
-**Test.** `tests/launch/test_last_reads_of_guests.py`. All but its last test were seen to fail without the fix.
+**Test.** `tests/launch/test_last_reads_of_guests.py`. Its first five cases were seen to fail without the fix.

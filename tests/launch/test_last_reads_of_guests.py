@@ -1,9 +1,12 @@
 """A stop drops the guests, so a job lets them read what its models have put."""
 
+from contextlib import suppress
+
 import pytest
 
 import gridlink
 from gridlink.client import admin
+from gridlink.launch.supervision.last_reads import LastReads
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import wait_until
 from tests.launch.runs import free_seeds, start_machine
@@ -94,9 +97,22 @@ def test_so_it_does_if_a_rank_with_no_cells_puts_nothing(start_run):
     link.abort()
 
 
+def test_so_does_one_that_fails_meanwhile_and_takes_its_place_again(start_run):
+    run = lone_ocean(start_run, "run.end = 40")
+    command, link = job(run), guest(run, run.dir)
+    wait_until(lambda: not command.alive or WAITING in command.output)
+    with suppress(OSError), link:
+        raise OSError
+    wait_until(lambda: "lost" in [rank.state for rank in admin.status(run.folder).ranks])
+    assert LastReads(run.folder, 60).are_due()
+    read_late(link := guest(run, run.dir), [command])
+    assert "dropped" not in command.result()
+    link.abort()
+
+
 def test_an_idle_guest_is_named_and_dropped_after_lost(start_run):
     command, link = with_guest(start_run, "run.end = 40\ntimeouts.lost = 8")
-    assert "The last reads of notebook are dropped" in command.result()
+    assert "notebook is dropped" in command.result()
     link.abort()
 
 

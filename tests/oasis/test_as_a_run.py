@@ -11,6 +11,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 import gridlink
 from gridlink.client.admin import last_status
+from gridlink.launch.supervision.last_reads import LastReads
 from gridlink.wire.folder import RunFolder
 from tests.harness import REPOSITORY, cli, wait_until
 from tests.oasis.jobs import Boxes, eighths, entry, read_file, write_file
@@ -53,6 +54,9 @@ def test_status_names_a_wait_and_a_guest_reads_the_true_grid_to_the_end(new_job)
         (job.folder / "go").touch()
         wait_until(lambda: sum(rank.state == "closed" for rank in status().ranks) == 3)
         means = [link.get("s", time)["SST"].item() for time in (0, 10, 20)]
+        assert LastReads(RunFolder(job.run_folder), 60, until_closed=True).are_due()
+        with pytest.raises(gridlink.EndOfStream):
+            link.get("s", 30)
     process.result()
     assert_allclose(means, np.average(VALUES[:3], 1, GRID.area * GRID.sea), rtol=1e-12)
     assert_array_equal(air.got("TOS"), VALUES[:3])

@@ -8,10 +8,11 @@ _FORGIVES = re.compile(
 )
 """With nothing after it but a pipe. Otherwise it is another program's failure that is forgiven."""
 _TEST = re.compile(r"\|\|\s*(?:test|\[\[?)\s[^|;&)\n]*")
-_STATUS_IS = re.compile(r"""\$\?"?\s+(?:==?|-eq)\s+["']?(\d+)""")
+_STATUS_IS = re.compile(r"""\$(?:\?|\w+)"?\s+(?:==?|-eq)\s+["']?(\d+)""")
 _CRASHES = (1, 2, *range(126, 256))
 """Those of Python and Fortran, and of a shell whose program was not found or was killed."""
-_GROUP = re.compile(r"[({][^(){}]*[)}]")
+_OTHER_COMPARISON = re.compile(r"\s(?:-[lg][te]|-ne|!=)\s")
+_GROUP = re.compile(r"[({][^(){}]*[)}]|\b(?:if|for|while|case)\s.*?\s(?:fi|done|esac)\b", re.DOTALL)
 _NEXT_STATEMENT = re.compile(r";|[^\s&|({][ \t]*\n")
 _INNER_SHELL = re.compile(r"""\b(?:ba|da|k|z)?sh\s+-\w*c\s+(['"])(.*?)\1""", re.DOTALL)
 _PIPE = re.compile(r"(?<![|>])\|(?!\|)")
@@ -29,9 +30,10 @@ def forgives(command: str, status: int | None = None) -> bool:
     A clause that names its statuses forgives no others. Unless it covers the whole command, it
     may be another program's, and so never forgives the status of a crash.
     """
-    tests = [test for test in _TEST.findall(command) if _STATUS_IS.search(test)]
-    for test in tests:
-        is_named = status is None or str(status) in _STATUS_IS.findall(test)
+    for test in _TEST.findall(command):
+        if not ((named := _STATUS_IS.findall(test)) or "$?" in test):
+            continue
+        is_named = status is None or str(status) in named or _OTHER_COMPARISON.search(test)
         if is_named and status and status not in _CRASHES:
             return True
         command = command.replace(test, "|| true" if is_named else "|| false")

@@ -178,7 +178,7 @@ class OwnRun:
 
         folder = RunFolder(self.folder)
         try:
-            last_reads = LastReads(folder, folder.manifest().run.lost)
+            last_reads = LastReads(folder, folder.manifest().run.lost, until_closed=True)
             while last_reads.are_due():
                 time.sleep(0.1)
             admin.stop(folder, finished=True)

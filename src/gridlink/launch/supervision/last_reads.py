@@ -3,6 +3,7 @@
 import logging
 
 from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.config.coupling import Coupling
 from gridlink.errors import RunStopped, Timeout
 from gridlink.launch.supervision.survey import Survey
 from gridlink.launch.supervision.waking_clock import WakingClock
@@ -15,8 +16,9 @@ _REST = 0.2
 
 
 class LastReads:
-    def __init__(self, folder: RunFolder, lost: float) -> None:
-        self._folder, self._lost = folder, lost
+    def __init__(self, folder: RunFolder, lost: float, until_closed: bool = False) -> None:
+        """`until_closed` also waits for a guest that has no read left, and may ask for the end."""
+        self._lost, self._until_closed = lost, until_closed
         self._survey, self._clock = Survey(folder, lost), WakingClock()
         self._unsaved: dict[tuple[str, str], int] = {}
         """By component and output, as at the first look. A producer by hand may put for ever."""
@@ -43,7 +45,9 @@ class LastReads:
             return False
         if now > self._moved_at + self._lost:
             log.warning(
-                "The last reads of %s are dropped: it made none for %g s.", guests, self._lost
+                "%s is dropped, with any reads that it has left: it made none for %g s.",
+                guests,
+                self._lost,
             )
             return False
         self._next_look = self._clock.now() + max(_REST, self._clock.now() - now)
@@ -59,7 +63,7 @@ class LastReads:
         return None if status is None else self._first_unread(view, status)
 
     def _first_unread(self, view: ClusterMetadata, status: Status) -> set[tuple[str, int, int]]:
-        """The input, rank and time of each live guest's next read, if its puts may be saved.
+        """The input, rank and time of each guest's next read, if its puts may be saved.
 
         A producer's furthest rank counts, since one that nobody needs may put nothing.
         """
@@ -68,7 +72,8 @@ class LastReads:
                 for output, t in rank.outputs.items():
                     key = rank.component, output
                     self._unsaved[key] = max(t, self._unsaved.get(key, t))
-        live = [r for r in status.ranks if r.state in ("running", "waiting")]
+        # One that is lost may take its place again, until the coordinator has dropped it.
+        live = [r for r in status.ranks if r.state in ("running", "waiting", "lost")]
         return {
             (f"{part.consumer}.{part.name}", rank.rank, t)
             for coupling in view.couplings.values()
@@ -76,6 +81,10 @@ class LastReads:
             for part in coupling.each_part()
             for rank in live
             if rank.component == part.consumer
-            if part.exists(t := max(rank.inputs.get(part.name, 0), part.first))
-            if part.window(t)[1] < self._unsaved.get((part.producer, part.input.output), 0)
+            for t in [max(rank.inputs.get(part.name, 0), part.first)]
+            if self._is_saved(part, t) or (self._until_closed and rank.state != "lost")
         }
+
+    def _is_saved(self, part: Coupling, t: int) -> bool:
+        unsaved = self._unsaved.get((part.producer, part.input.output), 0)
+        return part.exists(t) and part.window(t)[1] < unsaved
