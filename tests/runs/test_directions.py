@@ -84,6 +84,11 @@ def test_a_part_whose_sources_disagree_counts_for_less(story, normalize, sea, la
     holds(merged(story, WIND, normalize, sea, land), "x", mean)
 
 
+@pytest.mark.parametrize("normalize", ["covered", "cell"])
+def test_a_part_needs_no_standard_name_if_another_has_it(story, normalize):
+    holds(merged(story, 'fields.x = "degree"', normalize, (5, 5), (350, 20)), "x", 5)
+
+
 def test_directions_that_cancel_are_not_scaled_to_the_cell(story):
     inputs = {"half": (band(0, 4), 'normalize = "cell"')}
     frames = first_frames(story, WIND, band(0, 1, 2), [{"x": row(90, 270)}], **inputs)
