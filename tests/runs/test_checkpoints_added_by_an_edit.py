@@ -17,12 +17,24 @@ with join() as link:
         if link.checkpoint_due(t + 10):
             link.checkpoint(t + 10)
 """
+LATE_CRASH = """
+import time
+with join() as link:
+    for t in link.times(10):
+        if t == 50 and once("crashed"):
+            while not os.path.exists(link.folder.path / "archive/new_2030-01-01T000040.nc"):
+                time.sleep(0.05)
+            os.kill(os.getpid(), signal.SIGKILL)
+        link.put("out", t, {"x": [float(t)]})
+        if link.checkpoint_due(t + 10):
+            link.checkpoint(t + 10)
+"""
 
 
-def run_file(**archiver):
+def run_file(reads=MEAN, **archiver):
     text = 'run = { start = "2030-01-01", end = 80 }\nstorage.recover = "together"\n'
     text += model("ocean", puts=True, command="python ocean.py", checkpoint_every=20)
-    return text + model("archiver", reads=MEAN, command="gridlink archive", **archiver)
+    return text + model("archiver", reads=reads, command="gridlink archive", **archiver)
 
 
 def test_a_job_outlives_a_crash_before_the_archivers_first_checkpoint(start_run):
@@ -101,3 +113,36 @@ def test_a_rewind_to_the_beginning_takes_it_along(story):
     with run.link("ocean") as ocean, run.link("log") as log:
         put(ocean, 0, 10), ocean.checkpoint(20), log.checkpoint(20), gets(log, 20, 40)
         wait_until(lambda: log.restart_time == 20)
+
+
+def archived(run, name):
+    return sorted(file.stem[-4:] for file in (run.dir / "archive").glob(f"{name}_*.nc"))
+
+
+def edited_at_40(start_run, text, ocean=OCEAN, reads=MEAN):
+    write(run := start_run(run_file(reads), up=False), ocean=ocean)
+    assert job(run, "--for", "40").wait() == 75
+    return edit(run, text)
+
+
+def test_an_input_that_the_same_edit_adds_is_read_again_from_the_cut(start_run):
+    text = run_file(MEAN | {"new": {"source": "ocean"}}, checkpoint_every=20)
+    job(run := edited_at_40(start_run, text, LATE_CRASH)).result()
+    assert (run.path / "crashed").exists()
+    assert archived(run, "new") == ["0040", "0050", "0100", "0110"]
+
+
+def test_that_inputs_files_are_still_its_own_after_the_next_edit(start_run):
+    reads = MEAN | {"new": MEAN["ocean"] | {"source": "ocean"}}
+    run = edited_at_40(start_run, run_file(reads, checkpoint_every=20))
+    assert job(run, "--for", "20").wait() == 75
+    assert archived(run, "new") == ["0040"]
+    job(edit(run, run_file(reads, checkpoint_every=40))).result()
+    assert archived(run, "new") == ["0040", "0100"]
+
+
+def test_short_jobs_get_on_while_its_next_read_is_two_cuts_away(start_run):
+    reads = {"ocean": MEAN["ocean"] | {"every": 40}}
+    run = edited_at_40(start_run, run_file(reads, checkpoint_every=20), reads=reads)
+    assert [job(run, "--for", "20").wait() for _ in range(2)] == [75, 0]
+    assert archived(run, "ocean") == ["0000", "0040"]

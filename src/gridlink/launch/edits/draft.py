@@ -12,9 +12,11 @@ from gridlink.cluster.rank_registry import Ranks
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.cuts import cut_period
 from gridlink.config.edits.effects import edited, needs_more, with_inputs, with_settings
 from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.spec import EarlierState, InputSpec, RunSpec
+from gridlink.config.times.periods import due_times
 from gridlink.launch.edits import kept_reads, last_edit, plans
 from gridlink.launch.edits.carryover import carry_over_component
 from gridlink.launch.edits.level import Level
@@ -50,7 +52,10 @@ class Edit:
         self._cuts = sorted({*view.cuts()} - stored_run.lacking_cuts())
         self._level = level = Level(stored_run, run, not joins.cells, same_masks=not any(joins))
         self._retiming = Retiming(level, edited(level.stored, run, progress(level)))
-        marked = with_inputs(self._retiming.run, self._with_first_repeat)
+        new = couplings(self._retiming.run.components)
+        marked = with_inputs(
+            self._retiming.run, lambda c, n, read: self._with_first_repeat(new[f"{c}.{n}"], read)
+        )
         self.gaps, wired = self._retiming.gaps, couplings(marked.components)
         self.detached = {name for name in level.known if view.components[name].detached}
         for key in sorted(wired.keys() - couplings(view.spec.components).keys()):
@@ -66,13 +71,15 @@ class Edit:
         self.run = with_inputs(marked, lambda c, n, read: self._with_seams(wired[f"{c}.{n}"], read))
         """It says when each of its edits takes effect."""
 
-    def _with_first_repeat(self, name: str, _: str, read: InputSpec) -> InputSpec:
+    def _with_first_repeat(self, new: Coupling, read: InputSpec) -> InputSpec:
         """A reader that gains checkpoints may have made reads whose puts were then released."""
-        level, spec = self._level, self._level.run.components[name]
+        level, name = self._level, new.consumer
+        spec = level.run.components[name]
         olds = [each for each in level.inputs.values() if each.consumer == name]
         if not (olds and spec.checkpoint_every) or spec.outputs or olds[0].checkpoint_every:
             return read
-        time = min(level.goes_on[name], *(each.first_forgotten(level.time) for each in olds))
+        forgotten = (each.first_forgotten(level.time) for each in (*olds, new))
+        time = min(level.goes_on[name], *forgotten)
         return replace(read, repeats_from=time if time > level.time else UNSET)
 
     def _kept(self, old: Coupling, new: Coupling) -> KeptFeed:
@@ -200,13 +207,19 @@ class Edit:
         old = view.components[name] if known else ComponentRecord(checkpoint=self.run.begin)
         time, cuts = old.checkpoint if known or not spec.outputs else level.time, old.cuts
         inputs = [each for each in couplings(self.run.components).values() if each.consumer == name]
-        if spec.checkpoint_every and not (known and view.specs[name].checkpoint_every):
+        gains = spec.checkpoint_every and not (known and view.specs[name].checkpoint_every)
+        if gains:
             time = level.goes_on.get(name, level.time)
             if not spec.outputs:
                 firsts = [each.first for each in inputs if each.key not in level.inputs]
                 time = min(firsts + [time] * (len(firsts) < len(inputs)), default=time)
             has_state = known and spec.outputs and not old.timeless
             cuts = tuple(sorted({*(old.cuts if has_state else view.cuts()), time}))
+        if spec.checkpoint_every and not spec.outputs and (gains or time == spec.repeats_from):
+            # It takes none before its next read, and the run's cuts must not wait for that.
+            until = min([time, *(each.first_forgotten(level.time) for each in inputs)])
+            passed = due_times(cut_period(self.run) or spec.checkpoint_every, level.time + 1, until)
+            cuts = tuple(sorted({*cuts, *passed}))
         kept = {each.name: self._feeds[each.key] for each in inputs if each.key in self._feeds}
         same_ranks = known and spec.ranks == view.specs[name].ranks
         is_kept = old.detached_ranks if same_ranks else ()
