@@ -2,7 +2,7 @@
 -- The run rewinds by itself. A read at t holds the put at t - LAG. The steps are left to together.m.
 
 type Flaw: enum { none, cuts_strand, barred_cuts_return, any_earlier_time, waits_for_the_closed,
-                  leaves_before_its_reads, one_restart_time, left_for_good };
+                  leaves_before_its_reads, one_restart_time, left_for_good, job_end_strands };
 
 const
   FLAW: none; STEPS: 4; LAG: 0; REWINDS: 2;
@@ -10,6 +10,7 @@ const
   LEAD: 3;        -- a put waits if it is so far past the reader's checkpoint
   SKIPS: false;   -- whether a rank may leave a checkpoint out
   STAYS: false;   -- whether rank 0 reads to the end
+  JOB_END: 0;     -- the cut at which a job ends, if any. It began at 0
 
 type
   Time: 0..STEPS;  Maybe: -1..STEPS;  Rank: 0..1;
@@ -92,12 +93,19 @@ function is_taken(t: Time): boolean; begin
     & forall r: Rank do taken[r][t] | is_excused(r, t) end;
 end;
 
--- Nobody is newly left behind before the others are two checkpoints on.
-procedure settle(); var is_due: boolean; begin
-  is_due := exists t: Time do t >= checkpoint + 2 & is_taken(t) end;
+-- Nobody is newly left behind before the others are two checkpoints on. The job's end will do
+-- for a rank that would repeat no read, or if the job would otherwise make no progress.
+procedure settle(); var is_needed, is_due: boolean; begin
+  is_needed := exists t: Time do t >= checkpoint + 2 & is_taken(t) end
+    | (checkpoint = 0 & is_taken(JOB_END));
+  is_due := is_needed | (is_taken(JOB_END) & forall r: Rank do
+    taken[r][JOB_END] | gone[r] | FLAW = job_end_strands end);
   for t: Time do
     if is_taken(t) & (is_due | forall r: Rank do taken[r][t] | left_at[r] >= 0 end) then
-      for r: Rank do if !taken[r][t] & left_at[r] < 0 then left_at[r] := checkpoint; end; end;
+      for r: Rank do if !taken[r][t] & left_at[r] < 0 then
+        left_at[r] := checkpoint;
+        assert is_needed | gone[r] "a job's end takes no read from a restart";
+      end; end;
       add(reader_cuts, t); checkpoint := t;
       settle_detaches(); settle_detaches();
     end;
@@ -127,6 +135,7 @@ ruleset r: Rank do
   rule "it takes a checkpoint" !closed[r] & owes[r] ==>
   begin owes[r] := false; files[r][clock[r]] := true; taken[r][clock[r]] := true; settle(); end;
 
+  -- A rank that comes back detached may also exit for that, which counts as its close.
   ruleset closes: boolean do
     rule "it detaches" !closed[r] & (reading[r] | closes) & !(STAYS & r = 0) ==> begin
       reading[r] := false; closed[r] := closes;

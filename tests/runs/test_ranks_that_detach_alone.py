@@ -154,3 +154,35 @@ def test_a_chain_of_jobs_outlives_that_rank_and_a_crash(start_run, recover):
     assert (run.path / "crashed").exists()
     assert sorted({*notes(run, "log")}) == [*range(0, 90, 10)]
     assert notes(run, "log", 1) == [0, 10]
+
+
+def chain(start_run, recover, end, log):
+    text = logged(recover, {"command": "python ocean.py"}, command="python log.py")
+    write(run := start_run(f"run.end = {end}\n" + text, up=False), ocean=OCEAN, log=log)
+    return run
+
+
+@RECOVERIES
+def test_a_jobs_end_takes_no_read_from_a_rank_that_left_between_checkpoints(start_run, recover):
+    run = chain(start_run, recover, 30, LOG.replace("link.detach()", "link.detach(); break"))
+    assert (command := job(run, "--for", "20")).wait() == 75, command.output
+    job(run).result()
+    assert notes(run, "log", 1) == [0, 10, 10]
+
+
+@RECOVERIES
+def test_a_job_of_one_interval_does_without_such_a_rank(start_run, recover):
+    run = chain(start_run, recover, 30, LOG.replace("link.detach()", "link.detach(); break"))
+    assert [job(run, "--for", "10").wait() for _ in range(3)] == [75, 75, 0]
+    assert notes(run, "log") == [0, 10, 20]
+
+
+@RECOVERIES
+@pytest.mark.parametrize("lengths", [[], ["10"]])
+def test_a_rank_that_exits_on_finding_itself_detached_is_not_awaited(start_run, recover, lengths):
+    run = chain(start_run, recover, 70, LOG.replace("rank and t == 20", "False"))
+    for length in "20", *lengths:
+        assert (command := job(run, "--for", length)).wait() == 75, command.output
+    job(run).result()
+    assert sorted({*notes(run, "log")}) == [*range(0, 70, 10)]
+    assert notes(run, "log", 1) == [0, 10]

@@ -12,6 +12,7 @@ from typing import Any, Literal, TypeVar
 
 from numpy.typing import ArrayLike
 
+from gridlink.client.checkpoint import take_no_more
 from gridlink.client.direct import Sender, callee
 from gridlink.client.frame import Frame
 from gridlink.client.getting.between import AnyInput, BetweenInput
@@ -288,6 +289,8 @@ def enter(
         with signals.held:
             call = session.submit(join, m.Joined, rank_carryover or registered)
             joined = session.wait(call, patience=patience)
+            if session.is_detached and spec.may_lose_ranks and session.left_at is None:
+                take_no_more(session)  # Its first get may end it, with no close.
         begins = _await_start(session, patience) if guest else None
         for input in joined.lapsed:  # The question follows its cursors.
             session.wait(session.submit(m.GetOldestRead(input), m.OldestRead))

@@ -31,7 +31,8 @@ def awaited_ranks(
         record, ranks = view.components[name], range(view.specs[name].ranks)
         left = set(record.left_at)
         for rank in {*record.detached_ranks, *record.detaching}:
-            if view.specs[name].may_lose_ranks and (r := reports.get((name, rank))) and r.closed:
+            report = reports.get((name, rank)) if view.specs[name].may_lose_ranks else None
+            if report and (report.closed or view.has_exited(name, rank, report.life)):
                 left.add(rank)
         late = [rank for rank in ranks if lacks(name, reports.get((name, rank)))]
         staying = [rank for rank in ranks if late and rank not in left]
