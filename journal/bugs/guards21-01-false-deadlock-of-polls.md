@@ -1,6 +1,6 @@
 # Polls ended a healthy run with `Deadlock`
 
-`guards21/01`
+`guards21/01`. Still open for timeouts of 10 s or more.
 
 **Found by** an independent tester (a model) of the fixes to guards and waits.
 
@@ -16,16 +16,17 @@ they all are. The rank says this, since a broker forgets a poll once it has sent
 **Cost.** A loop in a true cycle meets `Deadlock` one timeout later, and a single get of under 10 s raises `Timeout`. Beside any other thread, even
 an idle one, the loop ends only after `stalled`.
 
-**Timeouts of 10 s or more.** A first get with a long timeout looks the same whether it is a guard or a poll, and to wait it out would break
-"`Deadlock` within seconds" for `timeout=600`. But in a cycle its `Timeout` is certain. So it raises at once an error that is both (`TimedDeadlock`): a guard
-meets `Deadlock`, and a poll goes on. Only the gets with the cycle's shortest timeout fail. A retry follows the rule above.
+**What is open.** A first get with a long timeout looks the same whether it is a guard or a poll. To wait it out would break "`Deadlock` within
+seconds" for `timeout=600`, so that was not tried: `tests/known_issues/test_long_polls_in_a_cycle.py`.
 
-| Other ways, not built | Why not |
-| --- | --- |
-| Count a rank as a poller once it has outlived a `Timeout` | The cycle usually forms in the first step |
-| Wait the timeout out if the rank has another input | A guest with a guard and two inputs is promised `Deadlock` (`record/05`) |
+**Tried, and undone.** In a cycle a long get's `Timeout` is certain, so the gets with the cycle's shortest timeout raised at once an error that
+was both `Deadlock` and `Timeout` ([the patch](../paths/a-deadlock-that-is-a-timeout.patch)). Polls then went on. An independent tester (a model) of that
+change found that it broke true deadlocks, which are the commoner case:
 
-**Their cost.** The other ranks of such a cycle meet `Deadlock` only when that rank exits or tries again. A loop over several inputs that are all stuck meets it
-after up to three timeouts, where it took seconds. Fortran and C have one status, which is now that of a timeout, with the deadlock's text.
+- `reads41/01`: with `timeout=600` on every rank, only one met `Deadlock`, and the rest waited ten minutes. The wait for masks had made the timeouts differ.
+- `reads41/02`: a loop of one quick and one long get never ended, even after `stalled`.
+- `reads41/03`: the shortest timeout failed, where another would have run out first.
 
-**Test.** `tests/simulator/test_polls_with_a_way_out.py`, and the first in `tests/runs/test_polls_and_puts_go_on.py`. Those in which a rank goes on after a timeout of 10 s or more were seen to fail without their fix.
+It also turned Fortran's status for such a deadlock into that of a timeout. The old bug is loud, and has a remedy.
+
+**Test.** `tests/simulator/test_polls_with_a_way_out.py`, and the first in `tests/runs/test_polls_and_puts_go_on.py`.

@@ -70,16 +70,5 @@ class Timeout(GridlinkError):
     """The caller's own `timeout=` ran out."""
 
 
-class TimedDeadlock(Deadlock, Timeout):
-    """Only this get's timeout could end its cycle, so that is not waited out.
-
-    A model that gave it as a guard meets a `Deadlock`. One that polls goes on, and so do the rest.
-    """
-
-
-# Supervisors, and the ranks that wait for this one, know errors by their names.
-TimedDeadlock.__name__ = "Deadlock"
-
-
 class DataLost(GridlinkError):
     """Both copies of something that this call needs are gone."""

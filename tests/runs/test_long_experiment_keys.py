@@ -65,7 +65,6 @@ def test_restarts_are_counted_since_the_last_checkpoint(tmp_path):
     [
         ("python ocaen.py", 1),
         ("python -c 'import gridlink; raise gridlink.Deadlock(1)'", 0),
-        ("python -c 'import gridlink; raise gridlink.errors.TimedDeadlock(1)'", 0),
         ("python -c 'import gridlink; raise gridlink.OutOfRange(1)'", 0),
     ],
 )

@@ -21,7 +21,7 @@ def play_hub(script, feed):
     play(script, ocean=component(1, "air"), air=air, archive=feed)
 
 
-@pytest.mark.parametrize("timeout", [1, 2, 5, 9, 10, 15])
+@pytest.mark.parametrize("timeout", [1, 2, 5, 9])
 @pytest.mark.parametrize("names", [(INPUT, "work"), ("work", INPUT)])
 def test_polls_go_on_while_one_of_their_inputs_may_come(names, timeout):
     def script(world, ocean, air, feed):
@@ -41,55 +41,6 @@ def test_polls_meet_a_deadlock_if_none_of_their_inputs_can_come(timeout):
         assert {type(call.exception()) for call in calls} == {Deadlock}
 
     play_hub(script, component(1, "air"))
-
-
-@pytest.mark.parametrize("timeout", [10, 15])
-@pytest.mark.parametrize("names", [[INPUT], [INPUT, "work"]])
-def test_long_polls_meet_it_too(names, timeout):
-    def script(world, ocean, air, feed):
-        calls = ocean.get(0), feed.get(0), air.begin(polls(names, timeout))
-        expect(lambda: all(call.done() for call in calls), 8 + 3 * timeout * (len(names) - 1))
-        assert {type(call.exception()) for call in calls} == {Deadlock}
-
-    play_hub(script, component(1, "air"))
-
-
-def guarded(rank, timeout):
-    return rank.begin(lambda link: link.get(INPUT, 0, timeout).time)
-
-
-@pytest.mark.parametrize("other", [None, 601])
-def test_only_the_get_that_would_time_out_fails_and_it_does_so_within_seconds(other):
-    def script(world, ocean, air):
-        patient, first = guarded(ocean, other), guarded(air, 600)
-        expect(first.done, 4)
-        assert isinstance(error := first.exception(), Deadlock) and isinstance(error, Timeout)
-        assert "deadlock: air rank 0" in str(error)
-        sleep(10)
-        result(air.put(0))
-        assert result(patient) == 0
-
-    play(script, **two_way())
-
-
-def test_equal_guards_all_meet_the_deadlock_within_seconds():
-    def script(world, ocean, air):
-        calls = guarded(ocean, 600), guarded(air, 600)
-        expect(lambda: all(call.done() for call in calls), 4)
-        assert all(isinstance(call.exception(), Deadlock) for call in calls)
-
-    play(script, **two_way())
-
-
-def test_a_rank_that_leaves_on_it_passes_it_on():
-    def script(world, ocean, air):
-        patient, first = ocean.get(0), guarded(air, 600)
-        expect(first.done, 4)
-        result(air.begin(lambda link: link.abort(first.exception())))
-        with pytest.raises(Deadlock):
-            result(patient)
-
-    play(script, **two_way())
 
 
 def test_an_input_that_is_no_longer_polled_hides_no_deadlock():

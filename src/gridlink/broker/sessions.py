@@ -66,8 +66,7 @@ class Asked:
     """How many of its last gets in a row were willing to wait a second."""
     may_go_on: bool = False
     others: tuple[str, ...] = ()
-    timeout: float = 0.0
-    """All three as in its last get."""
+    """Both as in its last get."""
 
 
 @dataclass(slots=True, eq=False)
@@ -135,7 +134,7 @@ class RankSession:
             asked = self.asked[get.input] = Asked(get.input, get.time, now)
         asked.tickets.append(get.ticket)
         asked.last, asked.patient_gets = now, 0 if get.brief else asked.patient_gets + 1
-        asked.may_go_on, asked.others, asked.timeout = get.may_go_on, get.others, get.timeout
+        asked.may_go_on, asked.others = get.may_go_on, get.others
         return asked
 
     def wants(self, get: m.Get) -> bool:

@@ -11,9 +11,7 @@ from gridlink.launch.tasks import Task
 from gridlink.wire.status import RankStatus, Status
 
 _SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
-_OWN = re.compile(
-    r"(?<!left on )\b(?:Timed)?(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)\))?"
-)
+_OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)\))?")
 """Not as a waiting rank logs it of another. The time is that of the call."""
 _INCURABLE = ("Deadlock", "OutOfRange", "ReplayMismatch")
 _TRACEBACK = "Traceback (most recent call last):"

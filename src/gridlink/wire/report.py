@@ -51,8 +51,7 @@ class Wait(Struct, array_like=True):
     """Seconds since any of them last sent bytes."""
     may_go_on: bool = False
     others: tuple[str, ...] = ()
-    timeout: float = 0.0
-    """All three as in its `Get`."""
+    """Both as in its `Get`."""
 
 
 class RankReport(Struct, array_like=True):

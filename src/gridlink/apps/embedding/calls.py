@@ -257,8 +257,7 @@ def describe(error: BaseException) -> tuple[int, bytes]:
         text = for_fortran(text) if _from_fortran else text
     else:
         text = "".join(traceback.format_exception(error))
-    kind = errors.Timeout if isinstance(error, errors.Timeout) else type(error)
-    return STATUS.get(kind, 1), text.replace("\0", " ").encode(errors="backslashreplace")
+    return STATUS.get(type(error), 1), text.replace("\0", " ").encode(errors="backslashreplace")
 
 
 def _speak(truth: int) -> None:

@@ -126,7 +126,7 @@ def _wait(
     if asked and waiting.call == "get" and not session.waits_on(waiting.ticket):
         wait.unasked = now - asked.last
     elif asked and waiting.ticket == asked.tickets[-1]:
-        wait.may_go_on, wait.others, wait.timeout = asked.may_go_on, asked.others, asked.timeout
+        wait.may_go_on, wait.others = asked.may_go_on, asked.others
     if not isinstance(role, NearHolder):
         return wait
     if waiting.call == "put":

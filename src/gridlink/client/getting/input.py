@@ -254,7 +254,7 @@ class Input:
             session.poller.wait(0)  # This life may have been replaced since.
         deadline += poll.extra_time()
         get = m.Get(self._name, poll.time, True, self.assembler is None, board, poll.is_brief)
-        get.may_go_on, get.others, get.timeout = poll.may_go_on, poll.others, poll.timeout
+        get.may_go_on, get.others = poll.may_go_on, poll.others
         call = session.submit(get, m.Delivery)
         session.wait_until(
             call, lambda: has_late() or bool(arrived and arrived()), deadline, poll=poll

@@ -13,7 +13,7 @@ _TICKETS = 4096
 """An answer to an older get is thrown away, and the read is then fetched again."""
 _FOR_A_REFUSAL = 0.05
 _LONG = 10.0
-"""A first get with such a timeout is not waited out, or `Deadlock` would not come in seconds."""
+"""A get with such a timeout counts as one with none, or `Deadlock` would not come in seconds."""
 
 
 class Delivered(NamedTuple):
@@ -39,8 +39,7 @@ class Poll:
     """Whether its last get had a timeout of under a second."""
     may_go_on: bool = False
     others: tuple[str, ...] = ()
-    timeout: float = 0.0
-    """All three for its next `Get`."""
+    """Both for its next `Get`."""
     timed_out: float = -inf
     """When a get last did, unless the read has been fetched since."""
     given_up: deque[int] = field(default_factory=lambda: deque(maxlen=_TICKETS))
@@ -58,12 +57,8 @@ class Poll:
     ) -> None:
         """Work out what else the rank could do. Only a retry shows that, and only of its thread."""
         is_retry = self.timed_out > -inf and not self.is_brief
-        self.is_brief, self.may_go_on, self.others, self.timeout = False, False, (), 0.0
-        if timeout is None or timeout == inf:
-            return
-        if timeout >= _LONG and not is_retry:
-            self.timeout = timeout
-        else:
+        self.is_brief, self.may_go_on, self.others = False, False, ()
+        if timeout is not None and timeout < _LONG:
             self.is_brief = timeout < 1
             self.may_go_on = self.is_brief or not (is_retry and alone())
             if not self.may_go_on:

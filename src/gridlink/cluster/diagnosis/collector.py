@@ -208,7 +208,6 @@ class WaitCollector:
                 root = root_of.get(Waiter(key, "" if wait is report.wait else wait.name))
                 if root and wait.seconds >= 0.2:
                     fails = root.due and root.component not in guests
-                    fails &= root.timeout in (0.0, wait.timeout)
                     aloud = speakers[component] == rank and _worth_logging(root, wait.seconds)
                     told = texts[root], aloud, root.failure if fails else None
                     diagnosis = diagnoses.setdefault(told, m.Diagnosis([], *told))

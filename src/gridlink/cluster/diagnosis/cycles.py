@@ -44,10 +44,7 @@ class CycleFinder:
     def find(self, needs: Edges, claimed: Container[object]) -> Iterator[tuple[Root, list[object]]]:
         """Each cycle with its nodes. The caller adds all that leads to it to `claimed`."""
         for cycle in _cycles(needs, self._is_deadlocked, self._ends, claimed):
-            root = self._root(cycle, "Deadlock")
-            timeouts = (self._waits[each].timeout for each in cycle if isinstance(each, Waiter))
-            root.timeout = min(filter(None, timeouts), default=0.0)
-            yield root, cycle
+            yield self._root(cycle, "Deadlock"), cycle
         polling = (each for each in self._still_for if each.poll or self._waits[each].may_go_on)
         if any(map(self._is_stalled, polling)):
             roots = {need: None for each in needs.values() for need in each}

@@ -41,8 +41,6 @@ class Root:
     """The one that it holds up, if it is a rank."""
     in_transit: bool = False
     """Whether it is only an answer that has not come, from brokers that are up."""
-    timeout: float = 0.0
-    """The shortest in a cycle, if it has any. Only the gets that have it fail."""
     closed_life: int = 0
     """If it has closed short of the cut that a put waits for."""
 
