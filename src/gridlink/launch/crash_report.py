@@ -13,6 +13,9 @@ from gridlink.wire.status import RankStatus, Status
 _SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
 _OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)\))?")
 """Not as a waiting rank logs it of another. The time is that of the call."""
+_NO_SLURMD = re.compile(
+    r"srun: error: Application launch failed: .*(?:[Cc]onnect|timed out|Zero Bytes)"
+)
 _INCURABLE = ("Deadlock", "OutOfRange", "ReplayMismatch")
 _TRACEBACK = "Traceback (most recent call last):"
 _CHAINED = re.compile(rf"(?:following exception|exception occurred):\s+{re.escape(_TRACEBACK)}")
@@ -54,6 +57,11 @@ class Crash:
         """The error about another process that it died of, if it did."""
         found = _SECONDARY.findall(self.words)
         return str(found[-1]) if found else ""
+
+    @property
+    def was_not_launched(self) -> bool:
+        """srun has not reached a node's slurmd, so the model is not at fault."""
+        return _NO_SLURMD.search(self.words) is not None
 
     @property
     def killer(self) -> signal.Signals | None:

@@ -48,7 +48,7 @@ class RestartPolicy:
         if tries >= self._most:
             return f"It had been restarted {tries} time{'' if tries == 1 else 's'}."
         blameless = crash.complaint or crash.killer in _FROM_OUTSIDE or _LOST in crash.words
-        if crash.place and not (blameless or turned_away):
+        if crash.place and not (blameless or turned_away or crash.was_not_launched):
             last_line = re.sub(
                 r"\d+", "", _OF_SLURM.sub("", crash.words).strip().rpartition("\n")[2]
             )
