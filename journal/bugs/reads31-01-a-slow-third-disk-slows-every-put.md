@@ -1,4 +1,4 @@
-# A slow third disk slowed every synced put, and nothing named it
+# A slow third disk slowed every synced put, and nothing named it (open in part)
 
 `reads31/01`
 
@@ -17,4 +17,5 @@ the last puts open to `copies2/04`, which loses data. The tester's script theref
 Draining that broker gives the speed back, at that risk.
 
 **Test.** `test_the_slow_disk_of_a_broker_that_keeps_only_marks_is_named`, in `tests/simulator/test_half_slow_disks.py`, seen to fail without the fix.
-It replaces an expected failure that asked for quick puts with three brokers.
+At first it replaced the expected failure that asks for quick puts with three brokers, and a second reader found that weaker. That one is back, in
+`tests/known_issues/test_a_slow_third_disk.py`.

@@ -70,7 +70,7 @@ def test_the_slow_disk_of_a_broker_that_keeps_only_marks_is_named(brokers):
     def story(world, exchange):
         set_sync(world, keeper := world.placements()["b1"].mark_keepers[0].name, 0.5)
         put, _ = exchange(25)
-        assert slow(world) == {keeper: "disk"} and (put < 0.2) == (brokers > 3)
+        assert slow(world) == {keeper: "disk"} and (put < 0.2 or brokers == 3)
 
     play(story, "disk", {OCEAN: "b1", AIR: "b1"}, brokers)
 
