@@ -304,3 +304,17 @@ Independent testers (models), who had written none of these changes, read each. 
 | `test_directions.py` and `test_views_of_masked_arrays.py` | Weaker, as their fixes were undone. `public/13`, `clients1/13`, `values7/01` and `core8/04` are expected failures again, with fewer cases |
 | The stale records of `test_dates_and_zeros.py`, `test_arrays_as_meant.py` and `test_each_record_as_meant.py` | Weaker, likewise: the refusal comes one put later, and five for a month. The first put past a file's end is an expected failure (`values5/06`) |
 | The reader that left without the cut's checkpoint, in `test_nothing_after_the_cut_is_final.py` | Reversed with its fix: one that has read at the cut now goes back with the run. The old outcome stays for one that has not |
+
+## Fixes of guests, directions, leaving ranks and partitions
+
+Independent testers (models), who had written none of these changes, read each. Tests that are not named were as strict or stricter.
+
+| Test | Verdict |
+| --- | --- |
+| `history_of_get` in `tests/simulator/between.py` | As strict. A mutant that restarts one step late fails 10 of 26 seeds |
+| The workload of `tests/simulator/leaving.py` | Rightly changed: a detached rank had stayed open without checkpoints, which the manual forbids. The old one still hangs on its four seeds |
+| Its referee's `joined` | Looser only as the fix needs, but the excuse outlasted a rewind. A stricter form passed 50 of 50 seeds, and two mutants survived those |
+| The slow third disk | Weaker: it asserted that puts stay slow. The expected failure is back |
+| A guest's series of directions | Weaker: none resumes a series with `__directions` files, which no release wrote |
+| `test_a_command_has_its_own_folder_and_variables`, and the stand-in whose command never joins | As strict. They follow the fix of `tools30/01` |
+| `test_a_voter_takes_a_new_tenure_on_hearsay_only_for_want_of_a_quorum` | As strict. Its old input has a test of its own, with the opposite result, which is the fix |
