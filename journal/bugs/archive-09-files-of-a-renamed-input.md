@@ -19,22 +19,22 @@ A careful user changes `--out` just to spare the old files, so three cases are g
 - So does a trial from an older backup, which finds lives there that it does not know.
 - What is taken is noted with the run's rewinds. If a backup undoes them before the input has gone on there, it is put back.
 
-**Second fix.** By the first two guards, a run that was restored, or moved to another file system, left all its earlier folders alone. It
-looks just like a copy whose original is out of sight (archive31/04). But the system can tell whether the original still exists: the archive now keeps a
-hard link to a file of the run's folder that last wrote there. If no other link is left, that folder is deleted, and one that has the same `run_id` and
-knows all its lives succeeds it. A copied archive's link has another inode than its name says, and proves nothing. A folder that has once been
-spared stays so, or deleting a finished control's run folder would let its branch move the control's archive. Each sparing now has a warning.
+**A second fix was undone.** By the first two guards, a run that was restored, or moved to another file system, leaves all its earlier folders alone. It
+looks just like a copy whose original is out of sight (archive31/04). So the archive kept a hard link to a file of the run's folder that last wrote there.
+If no other link was left, that folder was deleted, and one with the same `run_id` that knew all its lives succeeded it
+([the patch](../paths/a-link-shows-the-writer-deleted.patch)). The wrong guess was that a deleted folder is a dead run: `mv` to another file system deletes
+it too, and so [a branch moved a living control's days](archive41-01-a-branch-of-a-moved-control.md). It also missed a folder that was restored together
+with its archive, or by `cp -al` (archive41/03). What stays of it is a warning whenever a folder is spared.
 
 **Still open**, with expected failures in tests/known_issues/test_archives_of_0_6_0.py and test_archives_out_of_reach.py:
 
 - A folder that only 0.6.0 wrote. The run has no note of where it is.
-- An archive on another file system than the run's. No link can cross, so a restored run is byte for byte a copy in its original's place.
+- A run that was restored, or moved to another file system. It is byte for byte a copy of one that lives elsewhere.
 - A backup from before the last job that wrote there. That is the second guard: a trial and a final restore look the same.
 
 A copy with a `run_id` of its own is no part of this. Those files are of its original's history, which was not rewound.
 
-**Cost.** See archive21/01. One link and two syncs more as an archiver starts, which were not timed.
+**Cost.** See archive21/01.
 
 **Tests.** `test_a_rewind_takes_back_the_files_of_an_input_that_is_then_renamed` in tests/apps/test_archive_follows_the_present_history.py,
-and tests/apps/test_archive_that_nobody_goes_on_with.py. There, `test_a_rewind_reaches_them_if_the_folder_that_wrote_is_deleted` was seen to
-fail without the second fix.
+and tests/apps/test_archive_that_nobody_goes_on_with.py.

@@ -10,8 +10,7 @@
 
 **Fix.** The note of each `--out` has the inode of the run's folder that wrote there. Any other folder leaves it alone, and warns.
 
-**Cost.** A truly restored run, too, leaves such a folder alone, until it has written there again, unless
-[a link shows that the first is deleted](archive-09-files-of-a-renamed-input.md).
+**Cost.** A truly restored run, too, leaves such a folder alone, until it has written there again.
 
 **Test.** `test_a_copy_in_its_originals_place_leaves_that_ones_archive_alone` in
 tests/apps/test_archive_that_nobody_goes_on_with.py.

@@ -12,7 +12,7 @@ makes it a copy, with a new `run_id`.
 
 **No fix is possible from the folder.** No command runs between the move and the backup. So the restored folder is byte for byte a branch
 that was made with `cp -a` before the move, and whose original has gone on out of sight. Taking that for its original would move the
-original's valid days and frames. The hard link of archive/09 could show that the last writer is deleted, but a finished control's folder is
+original's valid days and frames. The hard link that was tried for archive/09 could show that the last writer is deleted, but a finished control's folder is
 deleted just as often, while its archive is kept.
 
 **Changed.** The refusal no longer advises removing the recording.

@@ -177,11 +177,6 @@ def test_a_copy_in_its_originals_place_leaves_that_ones_archive_alone(start_run,
     assert days(tmp_path / "old") == [*range(4)]
 
 
-def restored_afresh(run, tmp_path):
-    back_up(run, tmp_path)
-    return restore(run, tmp_path)
-
-
 def moved(run, place):
     run.dir = shutil.move(run.dir, Path(place, "moved"))
     run.folder = RunFolder(run.dir)
@@ -189,15 +184,15 @@ def moved(run, place):
     return run
 
 
-@pytest.mark.parametrize("is_moved", [False, True], ids=["restored", "moved to another disk"])
-def test_a_rewind_reaches_them_if_the_folder_that_wrote_is_deleted(start_run, tmp_path, is_moved):
+def test_so_does_a_copy_of_one_that_has_just_moved_to_another_disk(start_run, tmp_path):
     guest_job(run := start_run(OCEAN, up=False), range(4), "--out", tmp_path / "out")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
-        rewind(moved(run, place) if is_moved else restored_afresh(run, tmp_path), "2d")
-    assert days(tmp_path / "out", "ocean_surface") == [0, 1]
+        shutil.copytree(shutil.move(run.dir, Path(place, "control")), run.dir, symlinks=True)
+        assert "left as it is" in cli("rewind", "--dir", run.dir, "--to", "2d").stderr
+    assert days(tmp_path / "out", "ocean_surface") == [*range(4)]
 
 
-def test_but_not_if_it_lacks_a_job_that_wrote_there(start_run, tmp_path):
+def test_and_a_backup_that_lacks_a_job_that_wrote_there(start_run, tmp_path):
     guest_job(run := start_run(OCEAN, up=False), range(3), "--out", out := tmp_path / "out")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
         back_up(run, tmp_path), guest_job(run, range(3, 6), "--out", out)
@@ -207,7 +202,7 @@ def test_but_not_if_it_lacks_a_job_that_wrote_there(start_run, tmp_path):
     assert days(out, "ocean_surface") == before
 
 
-def test_nor_does_a_copy_of_the_archive_show_that_its_writer_is_deleted(start_run, tmp_path):
+def test_and_a_copy_whose_archive_was_copied_too(start_run, tmp_path):
     guest_job(run := start_run(OCEAN, up=False), range(4), "--out", out := tmp_path / "out")
     shutil.copytree(out.rename(tmp_path / "first"), out)
     (tmp_path / "far/away").mkdir(parents=True)

@@ -3,17 +3,29 @@
 import tempfile
 from pathlib import Path
 
+import pytest
+
 from gridlink.wire.folder import RunFolder
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_follows_the_present_history import OCEAN, back_up
 from tests.apps.test_archive_histories import rewind
-from tests.apps.test_archive_that_nobody_goes_on_with import days, guest_job
+from tests.apps.test_archive_that_nobody_goes_on_with import days, guest_job, moved
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.stories import pair
 from tests.runs.test_copy_on_another_file_system import recorded_job
 from tests.runs.test_recording_is_faithful import tape
 
 __all__ = ["tape"]
+
+
+@open_bug("archive-09-files-of-a-renamed-input")
+@pytest.mark.parametrize("is_moved", [False, True], ids=["restored", "moved to another disk"])
+def test_a_rewind_reaches_an_archive_whose_writer_is_deleted(start_run, tmp_path, is_moved):
+    guest_job(run := start_run(OCEAN, up=False), range(4), "--out", out := tmp_path / "out")
+    back_up(run, tmp_path)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        rewind(moved(run, place) if is_moved else restore(run, tmp_path), "2d")
+    promised((left := days(out, "ocean_surface")) == [0, 1], left)
 
 
 @open_bug("archive-09-files-of-a-renamed-input")

@@ -5,11 +5,10 @@ A backup of the run then has both, wherever the archive is.
 
 import hashlib
 import os
-from contextlib import suppress
 from pathlib import Path
 
 from gridlink import Link, RunHandle
-from gridlink.util.durable import make_folder, sync_folder, write_whole
+from gridlink.util.durable import make_folder, write_whole
 from gridlink.util.file_errors import StrictPath
 from gridlink.util.own_files import ONLY_OWNER_WRITES
 
@@ -17,8 +16,8 @@ _NOTES = "archive-folders"
 _GUEST = "@guest"
 
 
-def note_folder(handle: RunHandle, link: Link, out: Path) -> Path:
-    """One that is inside the run's folder moves with it. Gives this folder's mark for it."""
+def note_folder(handle: RunHandle, link: Link, out: Path) -> None:
+    """One that is inside the run's folder moves with it."""
     home, out = handle.path.resolve(), out.resolve()
     path = os.fsencode(out.relative_to(home) if out.is_relative_to(home) else out)
     notes = home / _NOTES / f"{_writer(handle, link)}.{link.run_id}"
@@ -26,51 +25,13 @@ def note_folder(handle: RunHandle, link: Link, out: Path) -> Path:
         make_folder(notes, ONLY_OWNER_WRITES)
         write_whole(note, path, 0o644)
     if not (mark := _mark(handle, note)).exists():
-        with suppress(FileExistsError):  # Another rank's may have been linked already.
-            mark.touch(0o644, exist_ok=False)
-        sync_folder(notes)
-    note.with_suffix(".spared").unlink(missing_ok=True)
-    return mark
-
-
-def link_mark(mark: Path, hidden: Path, run: str) -> None:
-    """An archive keeps a hard link to its last writer's mark, to tell if that folder is deleted."""
-    own = hidden / f"{run}.{mark.stat().st_ino}.writer"
-    for link in hidden.glob(f"{run}.*.writer"):
-        with suppress(FileNotFoundError):
-            if link != own or not link.samefile(mark):
-                link.unlink()
-    with suppress(OSError):  # On another file system, nothing can tell.
-        own.hardlink_to(mark)
-    sync_folder(hidden)
+        write_whole(mark, b"", 0o644)
 
 
 def has_written(handle: RunHandle, out: Path) -> bool:
     """This very folder, and not one that it was copied from. A copy may have taken its place."""
-    return any(_mark(handle, each).exists() for each in _notes_of(handle, out))
-
-
-def is_successor(handle: RunHandle, out: Path, hidden: Path, run: str) -> bool:
-    """Whether the folder that last wrote there is deleted, as after a restore or a move."""
-    if any(note.with_suffix(".spared").exists() for note in _notes_of(handle, out)):
-        return False
-    # In a copy of the archive, the link is a file of its own.
-    links = [(link.name, link.stat()) for link in hidden.glob(f"{run}.*.writer")]
-    return bool(links) and all(
-        (name, found.st_nlink) == (f"{run}.{found.st_ino}.writer", 1) for name, found in links
-    )
-
-
-def spare(handle: RunHandle, out: Path) -> None:
-    """For good. A finished original's folder may be deleted later, while its archive is kept."""
-    for note in _notes_of(handle, out):
-        with suppress(PermissionError):  # A guest may be another user's.
-            write_whole(note.with_suffix(".spared"), b"", 0o644)
-
-
-def _notes_of(handle: RunHandle, out: Path) -> list[Path]:
     notes = handle.path.glob(f"{_NOTES}/*/*.path")
-    return [each for each in notes if each.read_bytes() == bytes(out)]
+    return any(_mark(handle, each).exists() for each in notes if each.read_bytes() == bytes(out))
 
 
 def _mark(handle: RunHandle, note: Path) -> Path:

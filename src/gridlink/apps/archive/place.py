@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from gridlink import Grid, Link, RunHandle
 from gridlink.apps.archive.drafts import Drafts, Extents
-from gridlink.apps.archive.folders import link_mark, note_folder, spare_folder
+from gridlink.apps.archive.folders import note_folder, spare_folder
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.level_names import keep_level_names, level_names
 from gridlink.apps.archive.meaning import Meaning, quantities
@@ -142,9 +142,7 @@ class Place:
         make_folder(self.work)
         self.drafts.clear()
         if link.run_id and self._signatures.begin_life():
-            mark = note_folder(self.handle, link, self.out)
-            if link.rank == 0 and not self._in_run_folder:
-                link_mark(mark, self.work.parent, link.run_id)
+            note_folder(self.handle, link, self.out)
             self._open_spare(spare_folder(self.handle, link, self._work_folder(self.content)))
         if self.cells and (
             writers.unheeded() or self._signatures.abandoned(self.coupling.input.every)

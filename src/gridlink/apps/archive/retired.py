@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from gridlink import RunHandle
-from gridlink.apps.archive.folders import has_written, is_successor, known_folders, spare
+from gridlink.apps.archive.folders import has_written, known_folders
 from gridlink.apps.archive.place import HIDDEN, PASSES
 from gridlink.apps.archive.ranks import POSITIONS, components_in
 from gridlink.apps.archive.series import Move, Series
@@ -90,10 +90,7 @@ def _visit(
             if run not in runs[0 if is_own else -1 :]:
                 continue
             signatures = Signatures(handle, folder.with_name(f"{name}-{content}"), is_own)
-            succeeds = is_successor(handle, out, out / HIDDEN, run)
-            is_foreign = (
-                signatures.are_a_twins() if contents else signatures.may_be_anothers(succeeds)
-            )
+            is_foreign = signatures.are_a_twins() if contents else signatures.may_be_anothers()
             if has_takings and not is_foreign:
                 as_visitor(out, PASSES, partial(_put_back, files, history))
             if goes_on or not files(out).unheeded(rewinds):
@@ -102,9 +99,8 @@ def _visit(
                 is_open = were_open(handle, out, name, content, archivers)
             if not (taken := files(out).count_abandoned(rewinds, bool(is_open))):
                 continue
-            if is_foreign or not (contents or is_own or succeeds or has_written(handle, out)):
+            if is_foreign or not (contents or is_own or has_written(handle, out)):
                 log.warning(_SPARED, out, name)
-                spare(handle, out)
                 continue
             if is_open is None and taken > files(out).count_abandoned(rewinds, True):
                 log.warning(_ENDS_AT_THE_CUT, out, name)

@@ -53,10 +53,10 @@ class Signatures:
             for file, (life, crossing, _) in signed
         )
 
-    def may_be_anothers(self, is_successor: bool) -> bool:
+    def may_be_anothers(self) -> bool:
         """A twin or a restored backup may have chosen another `--out` to spare these very files."""
         crossings = {file.name.split(".")[1] for file in self._work.glob("*.life")}
-        has_crossed = not is_successor and self._handle.crossing not in (crossings or {""})
+        has_crossed = self._handle.crossing not in (crossings or {""})
         return not self._in_run_folder and (
             has_crossed or self.are_a_twins() or bool(self.abandoned(1))
         )
