@@ -81,7 +81,8 @@ def next_job(cluster, absent=None):
     records.load = lambda key, _: {"": written[key]} if key in written else {}
     known, cluster.brokers = cluster.brokers.known, Membership(records)
     cluster.brokers.known = known
-    cluster.voters = Voters(cluster.view, cluster.brokers, records, lambda: cluster.seating, True)
+    own = cluster.card(0)
+    cluster.voters = Voters(cluster.view, cluster.brokers, records, lambda: cluster.seating, own)
     cluster.all = [cluster.enlist(index) for index in range(4) if index != absent]
 
 
@@ -110,3 +111,42 @@ def test_a_voter_that_was_long_away_has_time_to_find_the_next_coordinator():
         work(cluster, seconds)
     cluster.enlist(2)
     assert not work(cluster, 5)
+
+
+@pytest.mark.parametrize("has_moved_before", [False, True])
+@pytest.mark.parametrize(
+    ("voteless", "left"), [("", "acd"), ("m1", "acd"), ("m0", "bcd")], ids=["none", "far", "own"]
+)
+def test_of_two_voters_that_are_cut_apart_one_loses_its_seat(voteless, left, has_moved_before):
+    """Which of them votes depends on where etcd's leader is."""
+    cluster = Cluster("abcd")
+    if has_moved_before:
+        cluster.seating = cluster.seating.giving({1: cluster.card(1).voter}, "run")
+    cluster.mute = {voteless} - {""}
+    cluster.enlist(0), cluster.enlist(1, tunnelled=True)
+    assert not work(cluster, 29)
+    assert cluster.settle(2) == [*left]
+
+
+def test_no_seat_goes_to_a_machine_that_is_cut_from_the_coordinator():
+    cluster = Cluster("abcde")
+    cluster.enlist(3, tunnelled=True)
+    cluster.brokers.closed(cluster.all[2].peer)
+    assert cluster.settle(31) == [*"abe"]
+
+
+def test_the_voter_that_joins_two_others_is_not_drained():
+    cluster = Cluster("abcd")
+    for tunnelled in False, True:
+        cluster.enlist(1, tunnelled=tunnelled)
+        for name in "m0", "m1", "m2":
+            record = cluster.brokers.known[name]
+            record.card = replace(record.card, seed=True)
+        assert bool(cluster.brokers.needs("m2")) == tunnelled
+
+
+def test_a_stop_does_not_wait_for_the_vote_of_a_voter_that_is_cut_off():
+    cluster = Cluster("abc", stopping=True)
+    cluster.mute = {"m1"}
+    cluster.enlist(1, tunnelled=True)
+    assert cluster.stop_is_over(1) and not cluster.stopping.failure

@@ -31,7 +31,7 @@ class Cluster:
         run = RunRecord(identity=identity.Identity("run"), **run)
         self.view = SimpleNamespace(run=run, placements={}, spec=SimpleNamespace(lost=60))
         self.brokers, self.domains = Membership(records), domains
-        self.voters = Voters(self.view, self.brokers, records, lambda: self.seating, True)
+        self.voters = Voters(self.view, self.brokers, records, lambda: self.seating, self.card(0))
         self.stopping = Stopping(self.view, records, self.brokers, Mock())
         self.mute = set()
         """The brokers whose members never come to vote."""
@@ -47,10 +47,10 @@ class Cluster:
         votes = card.name not in self.mute if self.seating.tenure(card.voter) else None
         return Health(disk_free=1 << 40, votes=votes)
 
-    def enlist(self, index, life=1):
+    def enlist(self, index, life=1, tunnelled=False):
         card = self.card(index, life)
-        health = self.health(card)
-        broker = self.brokers.enlist(Mock(), m.RegisterBroker(card, {}, health, ""), 1)
+        enlistment = m.RegisterBroker(card, {}, self.health(card), "", tunnelled=tunnelled)
+        broker = self.brokers.enlist(Mock(), enlistment, 1)
         self.brokers.admit(broker)
         broker.stored = self.view.run.stopping
         return broker

@@ -43,7 +43,7 @@ def go_round(world, seconds=LONG):
     after(world, OCEAN, "put", 3)
     cut(world, leader(world), HOME, seconds)
     sleep(SILENCE + 3)
-    assert is_member(world, HOME)
+    assert is_member(world, HOME).tunnelled
 
 
 def long_run():
@@ -118,7 +118,7 @@ def test_the_direct_way_takes_over_and_no_shard_moves():
         before = world.placements()
         expect(lambda: not tunnel(world, HOME), 15)
         sleep(3)
-        assert is_member(world, HOME) and world.placements() == before
+        assert not is_member(world, HOME).tunnelled and world.placements() == before
 
     play(long_run(), story)
 

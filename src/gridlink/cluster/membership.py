@@ -88,6 +88,8 @@ class Broker:
     stored: bool = False
     long_turn: float = 0.0
     """It may be silent for twice as long. Its shards would keep any other broker as busy."""
+    tunnelled: bool = False
+    """It is cut from the coordinator's machine. Members of etcd have no way round that."""
 
 
 class Membership:
@@ -162,6 +164,7 @@ class Membership:
             if earlier.peer is not peer:
                 earlier.peer.close()
         broker = Broker(card.holder, peer, enlist.disks, enlist.health, self.ticks)
+        broker.tunnelled = enlist.tunnelled
         self.by_peer[peer] = self.by_name[card.name] = broker
         self._unreachable.discard(card.life)
         self.dropped_out.discard(card.life)
@@ -368,8 +371,9 @@ class Membership:
                 "another at its address in --seeds."
             )
         # A seed whose etcd member has no vote cannot keep the quorum.
-        seeds = [c for c in left if c.seed and self.by_name[c.name].health.votes is not False]
-        if self.known[name].card.seed and len(seeds) < 2:
+        seeds = [self.by_name[card.name] for card in left if card.seed]
+        able = sum(seed.health.votes is not False and not seed.tunnelled for seed in seeds)
+        if self.known[name].card.seed and able < 2:
             return (
                 f"{name} is a seed, and without it fewer than two brokers could be the "
                 "coordinator. Start the other seeds first, and wait until `gridlink status` shows "

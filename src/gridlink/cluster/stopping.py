@@ -230,7 +230,7 @@ class Stopping:
     def _voteless(self) -> list[str]:
         live = self._brokers.live()
         self._voters |= {b.holder.life for b in live if b.health.votes}
-        seated = (b.holder for b in live if b.health.votes is not None)
+        seated = (b.holder for b in live if b.health.votes is not None and not b.tunnelled)
         return [holder.name for holder in seated if holder.life not in self._voters]
 
     def _waited(self, placement: Placement) -> int:

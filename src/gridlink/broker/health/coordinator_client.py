@@ -145,7 +145,9 @@ class CoordinatorClient:
         elif address or (peer is self.detour.tunnel and is_needed):
             self.term, self._context.coordinator = lead.term, peer
             self._claims, self._alone = [], 0
-            peer.send(self._enlistment())
+            enlistment = self._enlistment()
+            enlistment.tunnelled = not address
+            peer.send(enlistment)
             self._context.subscriptions.renew()
             for message in self._context.standing.values():
                 peer.send(message)
