@@ -25,6 +25,6 @@ count as a sign that the direct way is open.
 
 **Cost.** Nothing on a put or a get. While a seed is away, each broker sends the other two a small message twice a second, or less often in a run of over 50.
 Three messages are new. With two voters cut apart, two real jobs of three took about 65 s to end after their last step, with status 0.
-One voter's member of etcd kept being replaced, and a stop waits for a voter that does not vote.
+One voter's member of etcd kept being replaced, and a stop waits for a voter that does not vote. That was [a bug](links41-03-a-tunnelled-voter-kept-its-seat.md).
 
 **Test.** tests/simulator/test_coordinator_detours.py. With no tunnel offered, all fail but the last, which checks that none is dug in vain.
