@@ -66,6 +66,42 @@ def test_ranks_that_close_on_either_side_of_a_checkpoint_restart_at_one_time(sto
     assert [each.restart_time for each in ranks(run)] == [0, 0]
 
 
+def test_no_checkpoint_does_without_a_rank_before_it_is_past_that_ones_last_read(story):
+    run = story(logged("alone"))
+    ocean, (stays, leaves) = run.link("ocean"), ranks(run)
+    steps(ocean, stays, 0, 10), put(ocean, 10, 20), read(stays, 10, cells=SOUTH)
+    read(leaves, 0, 10, 20, cells=NORTH), leaves.detach(), leaves.close()
+    stays.checkpoint(20)
+    assert stays.restart_time == 0
+
+
+def test_the_last_rank_reads_again_what_a_rewind_forgets(story):
+    run = story(logged("together"))
+    ocean, (stays, leaves) = run.link("ocean"), ranks(run)
+    leaves.detach(), leaves.checkpoint(10), leaves.close(), steps(ocean, stays, 0, 20)
+    put(ocean, 20), read(stays, 20, cells=SOUTH), stays.checkpoint(30)
+    stays.detach(), stays.close(), ocean.close(), run.down()
+    assert "Rewound to t=20" in cli("rewind", "--dir", run.dir).stdout
+    ocean, (stays, _) = run.up().link("ocean"), ranks(run)
+    put(ocean, 20), read(stays, 20, cells=SOUTH)
+
+
+@pytest.mark.parametrize("checkpoints", [False, True])
+def test_a_rewind_brings_back_a_rank_whose_reads_were_an_earlier_lifes(story, checkpoints):
+    text = logged("together").partition("[components.log]")[0]
+    settings = {"checkpoint_every": 10} if checkpoints else {"command": "gridlink archive"}
+    run = story(text + model("log", reads={"ocean": {}}, **settings))
+    with run.link("ocean") as ocean, run.link("log") as log:
+        put(ocean, 0), ocean.checkpoint(10), read(log, 0)
+        if checkpoints:
+            log.checkpoint(10)
+    with run.link("log") as log:
+        log.detach()
+    run.down()
+    assert "Rewound to t=0" in cli("rewind", "--dir", run.dir, "--to", "0").stdout
+    put(run.up().link("ocean"), 0), read(run.link("log"), 0)
+
+
 def test_a_rank_that_is_back_from_its_close_is_waited_for(story):
     run = story(logged("alone"))
     ocean, (stays, leaves) = run.link("ocean"), ranks(run)
@@ -109,6 +145,13 @@ def test_it_stays_behind_after_an_edit(story):
     assert (stays.restart_time, left.restart_time) == (60, 10)
     left.close(), steps(ocean, stays, 60, 120)
     assert stays.restart_time == 120
+
+
+def test_no_edit_gives_it_outputs_for_which_it_has_no_state(story):
+    leave_at_10(run := story(text := logged("alone")))
+    output = '[components.log.outputs.out]\nevery = 10\nfields.x = { units = "1" }\n'
+    done = cli("check", edit(run, text + output).path / "run.toml", "--dir", run.dir)
+    assert done.returncode and "log rank 1 has left" in done.stderr, done.stdout
 
 
 OCEAN = """

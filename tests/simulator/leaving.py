@@ -59,6 +59,12 @@ class _Referee(Historian):
         if restart_time not in cuts and not is_left_behind:
             raise Breach("checkpoint", f"{rank} restarts at {restart_time}, which is no cut")
 
+    def has_got(self, reader, frame, rewinds):
+        """A rank that reads again is no longer excused by its earlier detach and close."""
+        super().has_got(reader, frame, rewinds)
+        if reader[:2] in self.plans:
+            self.have_asked.discard(reader[:2]), self._closing.discard(reader[:2])
+
     def require_every_read(self, until, rewinds):
         for reader, coupling in self.readers.items():
             first = [*self.guests.values()][-1] if reader[:2] == GUEST else coupling.first

@@ -33,3 +33,11 @@ def test_checkpoints_go_on_without_a_rank_that_has_detached_and_closed(seed):
 
 def test_a_rank_that_read_past_its_components_checkpoint_reads_again():
     leaving.simulate(153, harsh=True)
+
+
+def test_a_rank_that_detaches_after_an_earlier_lifes_reads_makes_them_again():
+    leaving.simulate(54300095, harsh=True)
+
+
+def test_a_shard_that_left_during_a_slow_read_of_its_disk_is_freed():
+    leaving.simulate(54300085, harsh=True)

@@ -50,6 +50,10 @@ class ReadCursor:
         made = self._unread if self._unread > first else self.early
         self.offered = max(made, joined.offered.get(name, 0))
         """Earlier lives may have got the reads before this."""
+        self._standing = self.offered
+        """Those of them that no restart from a checkpoint has undone."""
+        if coupling.checkpoint_every:
+            self._standing = min(self.offered, coupling.round_up(session.restart_time))
         self.finished = joined.finished.get(name, 0)
         self.skipped_to = 0
         self._detached = name not in joined.inputs
@@ -90,6 +94,11 @@ class ReadCursor:
         if self._detached:
             return m.ANY
         return self._reach if self.is_initial else max(self.next or 0, self._unread)
+
+    @property
+    def last_read(self) -> int:
+        """Of any life. It is negative if there has been none."""
+        return max(self.next or 0, self._standing) - self._every
 
     @property
     def oldest_kept(self) -> int:

@@ -17,6 +17,7 @@ from gridlink.config.edits.effects import edited, needs_more, with_inputs, with_
 from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.spec import EarlierState, InputSpec, RunSpec
 from gridlink.config.times.periods import due_times
+from gridlink.errors import ConfigError
 from gridlink.launch.edits import kept_reads, last_edit, plans
 from gridlink.launch.edits.carryover import carry_over_component
 from gridlink.launch.edits.level import Level
@@ -61,6 +62,8 @@ class Edit:
         for key in sorted(wired.keys() - couplings(view.spec.components).keys()):
             if (name := wired[key].consumer) in self.detached:
                 self.gaps.append(f"{key} gets no reads, since {name} is detached. Rename {name}.")
+        for name in level.known:
+            self._refuse_puts_of_a_rank_that_left(name)
         self._unedited = couplings(with_gains(with_settings(view.spec, run), run).components)
         self._whole_from: dict[str, dict[str, int]] = {}
         self._feeds = {
@@ -70,6 +73,16 @@ class Edit:
         }
         self.run = with_inputs(marked, lambda c, n, read: self._with_seams(wired[f"{c}.{n}"], read))
         """It says when each of its edits takes effect."""
+
+    def _refuse_puts_of_a_rank_that_left(self, name: str) -> None:
+        record, spec = self._view.components[name], self._level.run.components[name]
+        same_ranks = spec.ranks == self._view.specs[name].ranks
+        if record.left_at and same_ranks and spec.outputs and spec.checkpoint_every:
+            rank, last = min(record.left_at.items())
+            raise ConfigError(
+                f"{name} rank {rank} has left, with its last checkpoint at t={last}, so it could "
+                f"not put from t={record.checkpoint} on. Give the outputs to another component."
+            )
 
     def _with_first_repeat(self, new: Coupling, read: InputSpec) -> InputSpec:
         """A reader that gains checkpoints may have made reads whose puts were then released."""
