@@ -10,6 +10,7 @@
 
 **Fix.** The statuses of a crash (1, 2, and 126 or more) are forgiven only by a clause that covers the whole command.
 
-**Cost.** None.
+**Cost.** `ulimit -s 8192; ./m || [ $? -eq 2 ]` needs brackets round both statements, if the model gives 2 with steps left. Another tester counted
+that as a regression (`cuts43/05`). Its words have the form of `./m; grep x log || [ $? -eq 1 ]`, so it stays as an upgrade step.
 
 **Test.** `test_a_clause_forgives_the_statuses_that_it_names`, in `tests/launch/test_hidden_exits.py`. It was seen to fail without the fix.

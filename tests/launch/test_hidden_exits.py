@@ -199,6 +199,8 @@ def test_a_status_stays_forgiven_if_another_program_follows(start_run):
         ("if [ -e go ]; then ./m; fi || true", {1, 3, 99}),
         ("./m | cat; if [ -e core ]; then rm core; fi || true", set()),
         ("cd sea; ./m || [ $? -ge 3 ]", {3, 99}),
+        ("(./m || [ $? -lt 2 ]) | tee log", {1}),
+        ("(./m || [ $? -gt 1 -a $? != 99 ]) | tee log", {3}),
         ("./m || test -e done", {1, 3, 99}),
         ("./m; [ $? = 1 ] && echo crashed; echo done", set()),
     ],

@@ -110,6 +110,26 @@ def test_so_does_one_that_fails_meanwhile_and_takes_its_place_again(start_run):
     link.abort()
 
 
+def test_one_that_keeps_dying_and_makes_no_read_is_dropped(start_run, monkeypatch):
+    """Each look finds it just killed."""
+    run = lone_ocean(start_run, 'run.end = 40\ntimeouts = { lost = "1h", stalled = "2h" }')
+    status = admin.status
+    command, link = job(run), guest(run, run.dir)
+    wait_until(lambda: not command.alive or WAITING in command.output)
+
+    def just_killed(*arguments):
+        found = status(*arguments)
+        found.ranks[-1].state, looks[0] = "lost" if looks[0] % 3 else "running", looks[0] + 1
+        return found
+
+    looks, last_reads = [0], LastReads(run.folder, 2)
+    monkeypatch.setattr(admin, "status", just_killed)
+    wait_until(lambda: not last_reads.are_due())
+    assert command.alive and looks[0] > 3
+    link.close()
+    command.result()
+
+
 def test_an_idle_guest_is_named_and_dropped_after_lost(start_run):
     command, link = with_guest(start_run, "run.end = 40\ntimeouts.lost = 8")
     assert "notebook is dropped" in command.result()

@@ -3,9 +3,11 @@
 from collections.abc import Callable, Collection
 
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.config.cuts import cut_period
+from gridlink.config.coupling import couplings
+from gridlink.config.cuts import cut_period, puts_ahead
 from gridlink.config.quantities import duration_text
-from gridlink.config.times.periods import Months, next_due
+from gridlink.config.spec import RunSpec
+from gridlink.config.times.periods import Interval, Months, divides, next_due
 from gridlink.errors import ConfigError
 from gridlink.wire import messages as m
 from gridlink.wire.records import Job
@@ -26,8 +28,19 @@ def settle(view: ClusterMetadata, request: m.BeginJob) -> Job:
         if isinstance(length, Months) and not isinstance(unit, Months):
             unit = Months(1, length.origin)
         end = cut - cut % unit + length
-        end -= end % (cut_period(view.spec) or 1)
+        end = _at_closing_puts(view.spec, cut, end - end % (cut_period(view.spec) or 1), length)
     return Job(length, cut, 0 if 0 < view.spec.end <= end else end, view.run.generation)
+
+
+def _at_closing_puts(run: RunSpec, cut: int, end: int, length: Interval) -> int:
+    """A chain that has always ended where its puts ahead are due still does after a broken job."""
+    ahead = (each for each in couplings(run.components).values() if puts_ahead(each))
+    periods, earlier = {each.output.every for each in ahead}, end
+    if not all(divides(period, length) for period in periods):
+        return end
+    while earlier > cut and any(earlier % period for period in periods):
+        earlier -= 1 + (earlier - 1) % (cut_period(run) or length)
+    return earlier if earlier > cut else end
 
 
 def why_futile(

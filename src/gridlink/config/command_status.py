@@ -1,6 +1,8 @@
 """What the words of a component's command say about whose exit status it gives."""
 
+import operator
 import re
+from itertools import starmap
 
 _ONLY_PYTHON = re.compile(r"\s*(?:exec\s+)?\S*python[\d.]*\s(?:[^|;&\n]|>&)*\s*")
 _FORGIVES = re.compile(
@@ -8,10 +10,10 @@ _FORGIVES = re.compile(
 )
 """With nothing after it but a pipe. Otherwise it is another program's failure that is forgiven."""
 _TEST = re.compile(r"\|\|\s*(?:test|\[\[?)\s[^|;&)\n]*")
-_STATUS_IS = re.compile(r"""\$(?:\?|\w+)"?\s+(?:==?|-eq)\s+["']?(\d+)""")
+_COMPARISON = re.compile(r"""\$(?:\?|\w+)"?\s+(==?|!=|-eq|-ne|-[lg][te])\s+["']?(\d+)""")
+_SIGNS = {"=": "-eq", "==": "-eq", "!=": "-ne"}
 _CRASHES = (1, 2, *range(126, 256))
 """Those of Python and Fortran, and of a shell whose program was not found or was killed."""
-_OTHER_COMPARISON = re.compile(r"\s(?:-[lg][te]|-ne|!=)\s")
 _GROUP = re.compile(r"[({][^(){}]*[)}]|\b(?:if|for|while|case)\s.*?\s(?:fi|done|esac)\b", re.DOTALL)
 _NEXT_STATEMENT = re.compile(r";|[^\s&|({][ \t]*\n")
 _INNER_SHELL = re.compile(r"""\b(?:ba|da|k|z)?sh\s+-\w*c\s+(['"])(.*?)\1""", re.DOTALL)
@@ -31,9 +33,9 @@ def forgives(command: str, status: int | None = None) -> bool:
     may be another program's, and so never forgives the status of a crash.
     """
     for test in _TEST.findall(command):
-        if not ((named := _STATUS_IS.findall(test)) or "$?" in test):
+        if not _COMPARISON.search(test):
             continue
-        is_named = status is None or str(status) in named or _OTHER_COMPARISON.search(test)
+        is_named = status is None or _passes(test, status)
         if is_named and status and status not in _CRASHES:
             return True
         command = command.replace(test, "|| true" if is_named else "|| false")
@@ -42,6 +44,14 @@ def forgives(command: str, status: int | None = None) -> bool:
 
 def has_pipe(command: str) -> bool:
     return bool(_PIPE.search(_shell_words(command)))
+
+
+def _passes(test: str, status: int) -> bool:
+    def holds(sign: str, number: str) -> bool:
+        return bool(getattr(operator, _SIGNS.get(sign, sign)[1:])(status, int(number)))
+
+    options = filter(None, map(_COMPARISON.findall, test.split(" -o ")))
+    return any(all(starmap(holds, comparisons)) for comparisons in options)
 
 
 def _forgives_all(words: str) -> bool:

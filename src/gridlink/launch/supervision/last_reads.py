@@ -56,10 +56,9 @@ class LastReads:
     def _look(self) -> set[tuple[str, int, int]] | None:
         if (view := self._survey.records()) is None:
             return None
-        consumers = {coupling.consumer for coupling in view.couplings.values()}
-        if not (guests := set(filter(view.is_guest, consumers))):
+        if not any(view.is_guest(coupling.consumer) for coupling in view.couplings.values()):
             return set()
-        status = self._survey.take(guests)
+        status = self._survey.take()
         return None if status is None else self._first_unread(view, status)
 
     def _first_unread(self, view: ClusterMetadata, status: Status) -> set[tuple[str, int, int]]:

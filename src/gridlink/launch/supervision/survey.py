@@ -23,8 +23,8 @@ class Survey:
         self._folder, self._lost, self._doubted_at = folder, lost, inf
         self._clock = WakingClock(longest_gap=_PATIENCE)
 
-    def take(self, components: Collection[str]) -> Status | None:
-        """None while it is in doubt whether their ranks run, for up to `timeouts.lost`."""
+    def take(self, components: Collection[str] = ()) -> Status | None:
+        """None while it is in doubt whether brokers or these ranks run, for `lost` at most."""
         status = self._ask(partial(admin.status, self._folder, _PATIENCE))
         if status is None or any(_is_in_doubt(rank, components) for rank in status.ranks):
             return None if status is None or self._is_patient() else status
