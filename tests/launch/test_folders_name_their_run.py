@@ -6,10 +6,12 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 import gridlink
 from gridlink.client.net.caller import calling
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.identity import UNSTARTED
 from gridlink.wire.messages import GetSeats, Seats
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
@@ -73,6 +75,21 @@ def test_commands_for_a_backup_leave_its_renamed_original_alone(old, elsewhere, 
     assert cli("detach", "air", "--dir", backup).returncode
     cli("down", "--dir", backup)
     assert voters(folder) and all(broker.alive for broker in brokers)
+
+
+def test_a_copy_that_is_given_its_originals_freed_inode_greets_no_run(start_run):
+    """No test can make a file system use an inode again, so the copy's record is given its own."""
+    run = start_run(pair())
+    run.down()
+    manifest = run.folder.manifest()
+    assert run.folder.run_id() == manifest.identity.run
+    run.dir.rename(aside := run.path / "aside")
+    shutil.copytree(aside, run.dir, ignore=_sockets)
+    home = replace(manifest.home, inode=run.dir.stat().st_ino)
+    (copy := RunFolder(run.dir)).write_manifest(replace(manifest, home=home))
+    assert copy.run_id() == UNSTARTED
+    run.up()
+    assert copy.run_id() == copy.manifest().identity.run
 
 
 def test_a_call_that_is_made_before_a_restored_folder_has_started_is_answered_once_it_has(old):

@@ -5,8 +5,10 @@ therefore records where it is. Found elsewhere, it was copied if the original is
 or if a move would have kept its inode. A copy that is started becomes a run of its own.
 """
 
+import fcntl
 import os
 import stat
+import struct
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,6 +23,7 @@ _LOCAL = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs"}
 _STEADY = {*_LOCAL, "tmpfs", "nfs", "nfs4", "lustre", "gpfs"}
 """A folder has one inode number there, for every client. Through FUSE or SMB it need not."""
 _LARGEST_MANIFEST = 64 << 20
+_FS_IOC_GETVERSION = 0x80087601
 
 
 class Identity(Struct, frozen=True):
@@ -44,6 +47,8 @@ class Home(Struct, frozen=True):
     inode: int
     nonce: str = msgspec.field(name="mark")
     """Random. A copy has its original's until it is started."""
+    inode_generation: int = 0
+    """Tells apart two folders that had the same inode in turn. 0 if it is not known."""
 
 
 class _Located(Struct):
@@ -56,7 +61,19 @@ def new_id() -> str:
 
 def home_at(path: Path, nonce: str) -> Home:
     found = path.stat()
-    return Home(os.fsencode(path.resolve()), found.st_dev, found.st_ino, nonce)
+    place = os.fsencode(path.resolve())
+    return Home(place, found.st_dev, found.st_ino, nonce, _inode_generation(path))
+
+
+def _inode_generation(path: Path) -> int:
+    """As `lsattr -v` shows it. Network file systems give none."""
+    with suppress(OSError):
+        folder = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            return int(struct.unpack("I4x", fcntl.ioctl(folder, _FS_IOC_GETVERSION, bytes(8)))[0])
+        finally:
+            os.close(folder)
+    return 0
 
 
 def was_rewritten(path: Path, home: Home) -> bool:
@@ -69,6 +86,9 @@ def is_unstarted(path: Path, home: Home) -> bool:
     """Whether it is not the folder that last started brokers, though it has that one's files."""
     is_new = path.stat().st_ino != home.inode  # Only then is a search worth it.
     if is_new and _count_on(_STEADY, path):
+        return True
+    generations = {home.inode_generation, _inode_generation(path)} - {0}
+    if len(generations) == 2 and _count_on(_LOCAL, path):
         return True
     return was_rewritten(path, home) or bool(original_of(path, home, search=is_new))
 
