@@ -1,10 +1,18 @@
-"""A slow copy of a live run may have the records of one job, and the steps of a later one."""
+"""A slow copy of a live run may have the records of one job, and the steps of another."""
 
+from contextlib import closing
+
+import msgspec
 import pytest
 
 from gridlink import ConfigError
+from gridlink.broker.disk import FolderDisk
+from gridlink.broker.storage.shard_file import read_log
+from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.rewind import rewind
+from gridlink.wire.records import Mark, Placement
+from tests.harness import wait_until
 from tests.runs.stories import exchange, pair
 from tests.runs.test_backups_of_many_moments import (
     CUTS,
@@ -68,6 +76,69 @@ def test_it_goes_on_from_the_cut_that_its_user_names(story, back_up, cut, machin
     job(run, cut + 40)
 
 
+def has_later_marks(run):
+    """Whether the records know that a shard, if it is synced, has got further than its backup."""
+    with closing(SqliteStore(run.folder.store_file)) as store:
+        records = store.read_all()
+    if not msgspec.msgpack.decode(records["placement/b0"], type=Placement).synced:
+        return True
+    found = records.get("marks/all")
+    mark = found and msgspec.msgpack.decode(found, type=dict[str, Mark]).get("b0")
+    disks = map(FolderDisk, run.path.glob("backup/data/*/"))
+    logs = filter(None, (read_log(disk, "b0", disk.files().get("b0", {})) for disk in disks))
+    return mark and (mark.epoch, mark.number) > max(log[-1].state.log_index for log in logs)
+
+
+def steps_before_the_stop(run):
+    with run.link("ocean") as ocean, run.link("air") as air:
+        for cut in 40, 80:
+            exchange(ocean, air, *range(cut - 40, cut, 10))
+            ocean.checkpoint(cut), air.checkpoint(cut)
+            copy_live(run, STEPS) if cut == 40 else None
+        wait_until(lambda: has_later_marks(run))
+    run.down()
+    copy(run, *RECORDS, "stopped")
+
+
+def steps_before_the_next_job(run):
+    job(run, 40, STEPS)
+    job(run.up(), 80, RECORDS)
+
+
+def steps_before_many_jobs(run):
+    job(run, 40)
+    copy(run, *STEPS)
+    job(run.up(), 80), job(run.up(), 120), job(run.up(), 160)
+    copy(run, *RECORDS, "stopped")
+
+
+def steps_before_a_rewind_to_a_later_cut(run):
+    """With `recover = "together"`, a start of the copy that fails makes one."""
+    steps_before_many_jobs(run)
+    rewind(run.folder, 160)
+    copy(run, *RECORDS)
+
+
+@pytest.mark.parametrize("machines", [False, True], ids=["synced", "in memory"])
+@pytest.mark.parametrize(
+    "back_up",
+    [
+        steps_before_the_stop,
+        steps_before_the_next_job,
+        steps_before_many_jobs,
+        steps_before_a_rewind_to_a_later_cut,
+    ],
+)
+def test_steps_that_are_older_than_the_records_go_on_at_the_first_start(story, back_up, machines):
+    back_up(run := story(pair(CUTS, CUTS), brokers=3, simulate_machines=machines))
+    with pytest.raises(ConfigError, match="give them up with --to 40"):
+        rewind(restore(run).folder, None)
+    rewind(run.folder, 40)
+    with run.up().link("ocean") as ocean:
+        assert ocean.restart_time == 40
+    job(run, 80)
+
+
 def edited(run):
     edit(run, pair(CUTS, CUTS, delivery="bundled"))
 
@@ -83,6 +154,15 @@ def test_not_if_the_run_was_edited_or_rewound_meanwhile(story, change):
     copy(run, *STEPS, "stopped")
     with pytest.raises(ConfigError, match="records are older"):
         rewind(restore(run).folder, 80)
+
+
+@pytest.mark.parametrize("change", [edited, rewound])
+def test_nor_from_steps_that_an_edit_or_a_rewind_has_left_behind(story, change):
+    job(run := story(pair(CUTS, CUTS)), 40, STEPS)
+    change(run), job(run, 80)
+    copy(run, *RECORDS, "stopped")
+    with pytest.raises(ConfigError, match="cannot go back"):
+        rewind(restore(run).folder, 40)
 
 
 def test_ranks_that_started_again_while_one_job_was_copied_can_join(story):

@@ -21,7 +21,7 @@ from gridlink.launch.edits.stored_run import StoredRun, was_copied
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.records import NEVER
+from gridlink.wire.records import NEVER, DiskState, Placement
 
 log = logging.getLogger(__name__)
 
@@ -102,7 +102,7 @@ def _later_jobs(stored_run: StoredRun) -> dict[str, set[tuple[int, int]]]:
 
 
 def give_up_later_steps(stored_run: StoredRun) -> list[str]:
-    """For a rewind: gives the shards whose disks are from before a move or a stop in the records.
+    """For a rewind: gives the shards whose disks are from before a move, stop or job on record.
 
     No start does this by itself, since a whole run that lacks its newest disks looks the same.
     """
@@ -110,14 +110,27 @@ def give_up_later_steps(stored_run: StoredRun) -> list[str]:
     copies = stored_run.disk_states() if lost else []
     for shard, newest in {shard: disk for _, shard, disk in copies}.items():
         placement = stored_run.view.placements[shard]
-        if shard in lost and newest.generation == placement.complete_in:
-            floor = newest.log_index[0], 0
-            earlier = replace(placement, floor=floor, acked=(0, 0), closed_at=NEVER)
+        if shard in lost and _leads_to_records(stored_run, placement, newest):
+            held = newest.log_index[0]
+            # No mark of a synced shard must count any more. Any other has digests of that epoch.
+            epoch = NEVER[0] if placement.synced else min(held, placement.complete_epoch)
+            earlier = replace(placement, floor=(held, 0), complete_epoch=epoch)
+            earlier = replace(earlier, acked=(0, 0), closed_at=NEVER)
             stored_run.mend(f"placement/{shard}", earlier)
             old.append(shard)
     if old:
         _recall_cuts(stored_run)
     return old
+
+
+def _leads_to_records(stored_run: StoredRun, placement: Placement, disk: DiskState) -> bool:
+    """Whether it is of the shard's last job, or of one whose checkpoints the last went on from."""
+    if disk.generation == placement.complete_in:
+        return True
+    heard, reached = disk.witnessed, max(disk.checkpoints.values(), default=0)
+    if not (heard and heard.job in placement.jobs and heard.edits == stored_run.edits):
+        return False
+    return all(cut >= reached for cut in stored_run.view.run.rewinds[heard.history :])
 
 
 def _catch_up(stored_run: StoredRun) -> None:

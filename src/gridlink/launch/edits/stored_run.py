@@ -179,11 +179,12 @@ class StoredRun:
         listed, found = self._listed(), {name: set[int]() for name in self.view.components}
         for placement in self.view.placements.values():
             for _, log in self._logs(listed, placement):
-                if (heard := log[-1].state.witnessed) and heard.history == self.view.run.history:
+                if (heard := log[-1].state.witnessed) and heard.history <= self.view.run.history:
+                    until = min(self.view.run.rewinds[heard.history :], default=m.ANY)
                     for name in found.keys() & heard.checkpoints.keys():
                         last, cuts = heard.checkpoints[name]
                         since = self.view.components[name].inherited
-                        found[name] |= {time for time in (last, *cuts) if time >= since}
+                        found[name] |= {time for time in (last, *cuts) if since <= time <= until}
         return found
 
     def disk_states(self) -> list[tuple[Path, str, DiskState]]:
