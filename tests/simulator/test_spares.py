@@ -7,6 +7,7 @@ import pytest
 
 from gridlink.client import admin
 from gridlink.wire.folder import BrokerInfo
+from gridlink.wire.sockets import SILENCE
 from tests.simulator import broker, faults
 from tests.simulator.clock import sleep
 from tests.simulator.media import Disk
@@ -21,6 +22,7 @@ from tests.simulator.scripting import (
     one_way,
     play,
 )
+from tests.simulator.test_coordinator_detours import SEEDS, leader
 
 
 @pytest.fixture(autouse=True)
@@ -109,3 +111,17 @@ def test_a_broker_that_wakes_while_its_spare_starts_is_given_no_copies():
         expect(lambda: world.placements()[HOME].near.name == HOME)  # The spare has not come.
 
     play(one_way(), story)
+
+
+@pytest.mark.parametrize("is_dead", [False, True], ids=["cut from it", "cut from all"])
+def test_a_machine_that_only_the_coordinator_misses_has_time_to_dig_its_tunnel(is_dead):
+    def story(world):
+        after(world, OCEAN, "put", 3)
+        boss = leader(world)
+        pairs = ({h.name for h in each.holders} for each in world.placements().values())
+        (name,) = next(pair - {boss} for pair in pairs if boss in pair and pair - {*SEEDS})
+        others = [world.machine(each) for each in (boss, *world.names) if each != name]
+        faults.partition(world, [world.machine(name)], others[: None if is_dead else 1], 12)
+        assert stand_by(world, 1, SILENCE + 5) == [name] * is_dead
+
+    play(one_way(steps=150, pace=0.3, run={"lost": 300.0, "stalled": 600.0}), story)

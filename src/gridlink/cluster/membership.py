@@ -8,6 +8,7 @@ import re
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec import Struct
 
@@ -32,6 +33,8 @@ _QUIET_BEATS, _BEATS_A_SECOND = 20, 200
 _USUAL_BEAT = 5
 _GRACE_TICKS = 30
 """For brokers that nobody suspects to find a new coordinator in."""
+_TUNNEL_TICKS = 30
+"""For a broker that only the coordinator's own machine misses to come by way of another seed."""
 _QUARREL_TICKS = 15
 _ESTRANGED_TICKS = 150
 FEW = 16
@@ -122,8 +125,8 @@ class Membership:
         self.slow = {name: record.slow for name, record in self.known.items() if record.slow}
         self.cramped: dict[str, int] = {}
         """The machines with no room for others' copies, and how much of it they would need."""
-        self._unreachable: set[int] = set()
-        """The lives whose machines' kernels have stopped answering a partner's."""
+        self._unreachable: dict[int, int] = {}
+        """The lives whose kernels have stopped answering a partner's, and when to believe it."""
         self._vacant_since: dict[str, int] = {}
         self._replaced: dict[str, int | None] = {n: None for n, r in self.known.items() if r.heir}
         """The brokers that have heirs, and the tick at which each came back, if it has."""
@@ -166,7 +169,7 @@ class Membership:
         broker = Broker(card.holder, peer, enlist.disks, enlist.health, self.ticks)
         broker.tunnelled = enlist.tunnelled
         self.by_peer[peer] = self.by_name[card.name] = broker
-        self._unreachable.discard(card.life)
+        self._unreachable.pop(card.life, None)
         self.dropped_out.discard(card.life)
         self.begin_silence(card.life)
         self.changed = True
@@ -226,7 +229,7 @@ class Membership:
     def hear(self, broker: Broker) -> None:
         if broker.silent:
             self.changed = True
-            self._unreachable.discard(broker.holder.life)
+            self._unreachable.pop(broker.holder.life, None)
         broker.heard, broker.probed, broker.silent = self.ticks, None, False
 
     def begin_silence(self, life: int) -> None:
@@ -279,9 +282,10 @@ class Membership:
             self._quarrels[pair] = first, self.ticks
             self.changed |= self.ticks - first >= _QUARREL_TICKS
 
-    def unreachable(self, life: int) -> None:
+    def unreachable(self, life: int, may_tunnel: bool) -> None:
         if not any(broker.holder.life == life for broker in self.live()):
-            self._unreachable.add(life)
+            due = self.ticks + _TUNNEL_TICKS * may_tunnel
+            self._unreachable[life] = min(due, self._unreachable.get(life, due))
 
     def set_slow(self, name: str, slowness: Slowness) -> None:
         record = self.known[name]
@@ -396,7 +400,8 @@ class Membership:
         }
         for name, since in self._vacant_since.items():
             record = self.known[name]
-            known = record.card.life in self._unreachable or self.gone(record.card.holder)
+            is_unreachable = self.ticks >= self._unreachable.get(record.card.life, inf)
+            known = is_unreachable or self.gone(record.card.holder)
             due = known or (self.ticks - since) * TICK >= patience
             free = record.heir in (0, spare) or self._replaced.get(name) is not None
             if due and free and replaceable(name):
