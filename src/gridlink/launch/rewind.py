@@ -5,7 +5,7 @@ import shutil
 from msgspec.structs import replace
 
 from gridlink.client import admin
-from gridlink.cluster.rewinding import account, choose_cut, refuse_lost
+from gridlink.cluster.rewinding import account, choose_cut, earlier_cuts, refuse_lost
 from gridlink.errors import ConfigError
 from gridlink.launch import local, locks, map_digests
 from gridlink.launch.edits.draft import Edit, Joins
@@ -48,9 +48,10 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
                 f"The last steps of the ranks on {min(old)} are on no disk here, as in a copy of a "
                 f"live run. If they cannot be put back, give them up with --to {cut}."
             )
-        lines = account(stored_run.view, cut)
         if earlier := holder_of(stored_run, cut):
-            return cut, lines + _edit_again(folder, earlier)
+            notes = _edit_again(folder, earlier)
+            return cut, account(StoredRun(folder).view, cut) + notes
+        lines = account(stored_run.view, cut)
         refuse_lost(stored_run.view, stored_run.lost_shards())
         if (manifest := folder.manifest()).format < FORMAT:  # Its release cannot read the record.
             if manifest.format < WITH_CHANGEOVERS:
@@ -61,8 +62,8 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
 
 
 def _choose(stored_run: StoredRun, wanted: int | None) -> int:
-    earlier = {cut for each in stored_run.view.spec.earlier or () for cut in each.cuts}
-    return choose_cut(stored_run.view, wanted, stored_run.lacking_cuts() - earlier, is_live=False)
+    lacking = stored_run.lacking_cuts() - earlier_cuts(stored_run.view)
+    return choose_cut(stored_run.view, wanted, lacking, is_live=False)
 
 
 def _edit_again(folder: RunFolder, earlier: StoredRun) -> list[str]:
