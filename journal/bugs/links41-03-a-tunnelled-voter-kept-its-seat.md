@@ -16,5 +16,7 @@ spared. The coordinator then gives away its own seat, after the same time. The c
 The way in which a seat changes hands is the same, so `protocol/seats.m` is unchanged.
 
 **Cost.** One field in a broker's enlistment. Until the seat has moved, and for good if no machine is free, the third voter cannot be spared.
+If meanwhile it is the coordinator's own member that cannot rejoin, a stop still waits a minute for it, and `down` then says with `NotSaved` that this
+seed may lack the records. That is true, and the tunnel has no part in it. It was so in one of two real runs on three machines.
 
 **Test.** The last four in tests/cluster/test_choosing_voters.py, each seen to fail without the fix. The tester's script held in five runs of five.
