@@ -186,8 +186,11 @@ class Model:
             np.testing.assert_allclose(
                 frame.fraction(field), fraction[..., cells], 0, 1e-9, 1, what
             )
-        scale = abs(np.nan_to_num(value)).max(initial=1e-9)
-        np.testing.assert_allclose(got[sure], value[sure], 0, 1e-6 * scale, True, what)
+        slack = 1e-6 * abs(np.nan_to_num(value)).max(initial=1e-9)
+        units = {part["fields"][field].get("units") for part in oracle.parts(keys)}
+        if got.dtype == np.float32 and "degC" in units:  # It was rounded while it was in kelvin.
+            slack += float(np.spacing(np.float32(273.15))) / 2
+        np.testing.assert_allclose(got[sure], value[sure], 0, slack, True, what)
 
     def _note(self, kind, **facts):
         with open(self._path / "calls", "ab", 0) as file:
