@@ -1,0 +1,14 @@
+# One cut is never made if a reader gains checkpoints ahead of a stand-in's cut
+
+`cuts41-03-rest`, open.
+
+**Found by** a developer (a model) who read the fix of `cuts41/03`.
+
+**How it shows.** Under `together`, a stand-in has put past the cut at 40, and an archiver with a lag of 20 has read up to 70. An edit gives
+it checkpoints. A rewind to 40 takes it to 60, and 60 never becomes a cut. By reading, jobs of one interval would then repeat for ever.
+
+**Cause.** `Edit._record` counts the cuts before `until` as the reader's, but not `until` itself, to which the rewind takes it.
+
+**Fix.** Not yet made. With `until + 1` there, this test and those of tests/runs/test_checkpoints_added_by_an_edit.py pass.
+
+**Test.** An expected failure in tests/known_issues/test_a_cut_after_checkpoints_are_added.py. It passes if the stand-in stops at the cut.
