@@ -13,7 +13,7 @@ mean stood, and it held the fraction. (d) A part knows only its own output. (e) 
 
 **Fix.** (a) A cell with no fraction keeps its number. (b) The totals count negative values, as inputs do. (c) It is divided
 by the fraction. Our first try, a second pass with no `by_cell`, did nothing here: rows may come scaled already. (d) A part's
-coupling lists the sources that another part calls directions. It is worked out from the run file, which stays as it was, and
+coupling lists the fields that another part calls directions. It is worked out from the run file, which stays as it was, and
 a stored run changes over as for any direction. (e) Components have no units, and are kept.
 
 **Cost.** One more plane in a direction's monthly totals. Such a part sends three more planes.

@@ -89,6 +89,59 @@ def test_a_part_needs_no_standard_name_if_another_has_it(story, normalize):
     holds(merged(story, 'fields.x = "degree"', normalize, (5, 5), (350, 20)), "x", 5)
 
 
+def test_a_parts_other_field_of_the_same_expr_is_no_direction(story):
+    zeros = 'x = { expr = "0*y", units = "degree" }, t = { expr = "0*y", units = "degC" }'
+    run = story(f"""
+        components.a = {{ ranks = 1, outputs.out = {{ every = 1, {WIND}, fields.t = "degC" }} }}
+        components.c = {{ ranks = 1, outputs.out = {{ every = 1, fields.y = "1" }} }}
+        [components.b]
+        ranks = 1
+        inputs.in.merge = {{ sea = "a.out", land = {{ from = "c.out", fields = {{ {zeros} }} }} }}
+    """)
+    run.link("a", grid=band(0, 1)).put("out", 0, {"x": row(10), "t": row(30)})
+    run.link("c", grid=band(1, 4)).put("out", 0, {"y": row(1)})
+    holds(run.link("b", grid=band(0, 4)).get("in", 0), "t", 7.5)
+
+
+@pytest.mark.parametrize(("how", "every"), [("lag = 1", 1), ('reduce = "mean"', 2)])
+@pytest.mark.parametrize("later", ['{ y = "y", x = "y" }', '["y"]'], ids=["source", "dropped"])
+def test_an_unnamed_parts_earlier_puts_stay_directions_after_an_edit(story, how, every, later):
+    def text(fields, put="xy"):
+        def output(name):
+            each = ", ".join(f'{n} = {{ units = "degree"{name} }}' for n in put)
+            return f"ranks = 1, outputs.out = {{ every = 1, fields = {{ {each} }} }}"
+
+        return f"""
+            components.a = {{ {output(f", {NAME}")} }}
+            components.c = {{ {output("")} }}
+            [components.b]
+            ranks = 1
+            inputs.in.every = {every}
+            inputs.in.merge.sea = {{ from = "a.out", {how}, fields = {fields} }}
+            inputs.in.merge.land = {{ from = "c.out", {how}, fields = {fields} }}
+        """
+
+    def job(times, put="xy"):
+        with (
+            run.join("a", grid=band(0, 1, 2)) as a,
+            run.join("c", grid=band(2, 3, 4)) as c,
+            run.join("b", grid=band(0, 2, 4)) as b,
+        ):
+            for t in times:
+                for producer in (a, c):
+                    producer.put("out", t, dict.fromkeys(put, row(350, 20)))
+            return [b.get("in", t) for t in times if b.due("in", t)]
+
+    run = story(text('["x", "y"]'))
+    job([0, 1])
+    run.down()
+    edit(run, text(later)).up()
+    holds(job([2, 3, 4])[0], "x", [5, 5])
+    run.down()
+    edit(run, text(later, put="y")).up()
+    holds(job([5, 6], put="y")[0], "y", [5, 5])
+
+
 def test_directions_that_cancel_are_not_scaled_to_the_cell(story):
     inputs = {"half": (band(0, 4), 'normalize = "cell"')}
     frames = first_frames(story, WIND, band(0, 1, 2), [{"x": row(90, 270)}], **inputs)

@@ -10,7 +10,7 @@ from gridlink.config.vectors import vectors_of
 
 
 def turns_of(read: InputSpec, output: OutputSpec, also: Collection[str] = ()) -> dict[str, float]:
-    """In the units sent. The sources in `also` need no standard name to be directions."""
+    """In the units sent. The fields in `also` need no standard name to be directions."""
     turns = {name: full_turn(f.standard_name, f.units) for name, f in output.fields.items()}
     if read.reduce not in ("instant", "mean") or not (also or any(turns.values())):
         return {}
@@ -19,7 +19,7 @@ def turns_of(read: InputSpec, output: OutputSpec, also: Collection[str] = ()) ->
         if name not in components and not field.sent(output).extensive:
             term = parse(field.source, output.fields) if field.derived else field.source
             turn = _period(term, turns)
-            if field.source in also:
+            if name in also:
                 turn = full_turn("direction", field.sent(output).units)
             if _are_equal(turn, 360) or _are_equal(turn, math.tau):
                 found[name] = turn
