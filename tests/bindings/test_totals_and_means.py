@@ -209,6 +209,10 @@ def test_its_totals_are_known_without_bounds_too(files, why, tmp_path):
         redated("selday,1 -daymean"),
         redated("sub a.nc -timmean"),
         redated("sub s.nc -monmean"),
+        redated("ifthen m.nc -sub s.nc -monmean"),
+        redated("-ifthen -gtc,0 -monmean ice.nc"),
+        redated("ifthen -gt ice.nc -monmean ice.nc"),
+        redated("sub s.nc -ifthen m.nc -monmean"),
         [each.rename(x="y").assign(x=each.x) for each in redated("setday,1 -monmean")],
         redated("setday,1 -monmean", "time: point"),
     ],
@@ -224,6 +228,14 @@ def test_the_option_overrules_a_history(command, tmp_path):
     (other := tmp_path / "other").mkdir()
     data = opened(redated(command), other, rain("1d"), stamped="instant")
     assert put(data, MONTHS[:-1]) == NUMBERS
+
+
+@pytest.mark.parametrize(
+    "mask", ["ifnotthen m.nc", "-ifthen -gtc,0 -timmean m.nc", "ifthen -gt m.nc -timmean m.nc"]
+)
+def test_masked_means_are_asked_about(mask, tmp_path):
+    with pytest.raises(ConfigError, match="--stamped start"):
+        opened(redated(f"{mask} -setday,1 -monmean"), tmp_path, rain("1d"))
 
 
 def test_means_dated_anew_are_asked_about_if_each_has_its_file(tmp_path):

@@ -31,7 +31,12 @@ def test_a_mean_of_totals_is_refused_in_a_merges_second_variable(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "files", [redated("setday,1 -monmean", "time: point"), redated("setday,1 -timselmean,30")]
+    "files",
+    [
+        redated("setday,1 -monmean", "time: point"),
+        redated("setday,1 -timselmean,30"),
+        redated("mul mask.nc -setday,1 -monmean"),
+    ],
 )
 @open_bug("clients40/04")
 def test_all_means_that_cdo_has_dated_anew_are_asked_about(files, tmp_path):

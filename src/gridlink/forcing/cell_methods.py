@@ -21,6 +21,8 @@ _OR_NEW_TIMES = re.compile(_BY_CDO.pattern.replace("merge", "int(?:n?time|year)"
 _PATH = re.compile(r" (?!-)[^\s,]*(\.[A-Za-z]|/)|(?<=add|sub|mul|div) (?=\w)")
 """A word with an extension or a slash, or else the first operand of arithmetic."""
 _FILE = re.compile(r"(?<= )[^-\s]\S*")
+_MASKING = re.compile(r"-?if(not)?then")
+_OF_TWO = re.compile(r"-(add|sub|mul|div|min|max|[gl][te]|eq|ne|if(not)?then)")
 _DROPS_VARIABLES = re.compile(r"\b((sel|del|split)(name|var|code|param)|select|delete|expr|ncks)")
 _DIVISION = re.compile(r"[ -]div(?:dp[my]|c,(\d+)(?:\.0*)?) ")
 _SUM = re.compile(r"time ?: *sum\b")
@@ -30,7 +32,6 @@ _AMOUNTS = ("m", "m3", "kg", "kg m-2", "J m-2")
 _HOURS = {"hour": 1, "day": 24, "mon": 720, "seas": 2160, "year": 8760, "yearmon": 8760}
 _USUAL_HOURS = (1, 3, 6, 12, 24, 730)
 """The periods of totals."""
-_ANY_WIDTH = 1 << 40
 _DAYS = {"muldpm": 30, "muldpy": 365}
 
 
@@ -73,12 +74,10 @@ def periods_by_cdo(file: File, stamps: Ints, of_all_files: Callable[[], Ints]) -
     """For records with no bounds: one step from each, if the history shows a statistic of that.
 
     CDO writes no bounds if it has dated them anew in the same command, as in `setday,1 -monmean`.
-    Another operand's statistic shows nothing, unless the first was only a mask.
+    Another operand's statistic shows nothing, nor does a mask's.
     """
     found = (
-        step
-        for line in _commands(file)
-        for step in _own_steps(line, _ANY_WIDTH * ("ifthen " in line), _OR_NEW_TIMES)
+        step for line in _commands(file) for step in _own_steps(_unmasked(line), 0, _OR_NEW_TIMES)
     )
     if not (last := next(found, None)) or last[1] or last[2] not in _HOURS:
         return None
@@ -203,6 +202,19 @@ def _is_a_count(factor: float) -> bool:
 def _commands(file: File) -> list[str]:
     """The newest comes first."""
     return [line for line in file.text(None, "history").splitlines() if "cdo " in line]
+
+
+def _unmasked(line: str) -> str:
+    """Without each `ifthen` and its first operand."""
+    words, files = [], 0
+    for word in line.split():
+        if files:
+            files += bool(_OF_TWO.fullmatch(word)) - (not word.startswith("-"))
+        elif _MASKING.fullmatch(word):
+            files = 1
+        else:
+            words.append(word)
+    return " ".join(words) + " "
 
 
 def _own_steps(line: str, width: int, kind: re.Pattern[str] = _BY_CDO) -> list[re.Match[str]]:
