@@ -3,9 +3,12 @@
 import numpy as np
 import pytest
 
-from gridlink import Grid
+from gridlink import Frame, Grid
 from gridlink.apps.viewer.events import changes
 from gridlink.apps.viewer.figures import figures_of
+from gridlink.apps.viewer.snapshot import snapshot_of
+from gridlink.config.coupling import couplings
+from gridlink.config.runfile import parse
 from gridlink.wire.status import BrokerStatus, RankStatus, Status
 from tests.apps.browser import (
     await_guest,
@@ -160,3 +163,20 @@ def test_filled_cells_have_no_part_in_the_mean():
     values, fraction = np.full((1, 4), 280.0), np.array([[1.0, 1, 1, 0]])
     (found,) = figures_of(values, np.zeros((1, 4), bool), fraction, np.full(4, 0.25), "cell")
     assert found.mean == 280
+
+
+@pytest.mark.parametrize(
+    ("pair", "mean"), [((350, 20), 5), ((170, -150), -170), ((90, 270), np.nan)]
+)
+def test_the_mean_of_directions_goes_the_short_way(pair, mean):
+    run = parse("""
+        components.viewer = { ranks = 1, inputs.air = "air.state" }
+        components.air.ranks = 1
+        [components.air.outputs.state]
+        every = 1
+        fields.d = { units = "degree", standard_name = "wind_from_direction" }
+    """)
+    field = np.ma.masked_array([*pair, np.nan, -999], [False, False, True, False])
+    frame = Frame(0, (0, 0), {"d": field}, lambda _: np.array([1.0, 1, 0, 0]))
+    snapshot = snapshot_of(run, couplings(run.components)["viewer.air"], frame, np.ones(4))
+    assert snapshot.fields["d"].figures[0].mean == pytest.approx(mean, nan_ok=True)

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from gridlink.apps.archive.compass import components, mean_bearing
 from gridlink.geometry import Bools, Floats
 
 _SHOWN = 1e7
@@ -31,9 +32,17 @@ class Figures(Struct, frozen=True):
 
 
 def figures_of(
-    values: NDArray[Any], missing: Bools, fraction: Floats, share: Floats, form: Form
+    values: NDArray[Any],
+    missing: Bools,
+    fraction: Floats,
+    share: Floats,
+    form: Form,
+    turn: float = 0,
 ) -> list[Figures]:
-    """The arrays are shaped (levels, cells), and `share` is each cell's part of the map's area."""
+    """The arrays are shaped (levels, cells), and `share` is each cell's part of the map's area.
+
+    A direction has a full `turn`.
+    """
     finite = np.isfinite(values)
     broken = [
         values.shape[1] - np.count_nonzero(good) - np.count_nonzero(gone)
@@ -54,11 +63,20 @@ def figures_of(
         low, high = float(lows[level]), float(highs[level])
         lift = _LIFT if max(-low, high) < 1 / _LIFT else 1
         mean = _dot(counted[level], weights[level] * lift) / area / lift if area else math.nan
-        if low < 0 < high and abs(mean) < _SHOWN * precision * max(-low, high):
+        if turn:
+            mean = _mean_direction(counted[level], covered[level], turn, precision)
+        elif low < 0 < high and abs(mean) < _SHOWN * precision * max(-low, high):
             size = _dot(np.abs(counted[level]), weights[level]) / area
             mean = _without_noise(mean, size * precision)
         found.append(Figures(low, high, mean, int(broken[level])))
     return found
+
+
+def _mean_direction(values: NDArray[Any], weights: Floats, turn: float, precision: float) -> float:
+    """NaN if they cancel."""
+    sums = [np.array(_dot(each, weights)) for each in components(values.astype(float), turn)]
+    has_one = math.hypot(sums[0], sums[1]) > math.tau * precision * weights.sum()
+    return float(mean_bearing(sums, turn)) if has_one else math.nan
 
 
 def _dot(values: NDArray[Any], weights: Floats) -> float:

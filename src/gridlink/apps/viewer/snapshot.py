@@ -11,7 +11,7 @@ from gridlink import Frame
 from gridlink.apps.viewer.figures import Figures, figures_of
 from gridlink.dates import time_label
 from gridlink.geometry import Floats
-from gridlink.spec import Coupling, MergedCoupling, RunSpec, count_due
+from gridlink.spec import Coupling, MergedCoupling, RunSpec, bearings_as_got, count_due
 
 _FIGURES_BYTES = 160
 _REDUCTIONS = {"mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
@@ -46,15 +46,15 @@ class Snapshot(Struct, frozen=True):
 
 def snapshot_of(run: RunSpec, coupling: Coupling, frame: Frame, area: Floats) -> Snapshot:
     spec, share, pictures = coupling.input, area.ravel() / area.sum(), {}
+    turns = bearings_as_got(coupling)
     for name, array in frame.items():
         values = np.array(np.ma.getdata(array), ndmin=2)
         missing = np.atleast_2d(np.ma.getmaskarray(array))
         fraction = np.atleast_2d(frame.fraction(name))
         total = spec.fields[name].sent(coupling.output).extensive is True
         by = "total" if total else spec.normalize
-        figures = figures_of(
-            values, missing, fraction, share, "cell" if spec.fields[name].per_area else by
-        )
+        by = "cell" if spec.fields[name].per_area else by
+        figures = figures_of(values, missing, fraction, share, by, turns.get(name, 0))
         pictures[name] = Picture(values, np.packbits(missing, axis=1), figures)
     first, last = frame.window
     label = time_label(run, last)
