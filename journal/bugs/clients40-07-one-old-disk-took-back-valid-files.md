@@ -12,7 +12,7 @@ may go back while the run does not.
 
 **Fix.** The run's records decide. Each start of the run adds a name to `RunRecord.starts`, and on a machine's own folder, a life's name
 includes that of its start. A life of a start that the records have is never abandoned. Any other is judged by the folder, as before, so a
-restore of all machines still takes its later days back.
+restore of all machines still takes its later days back. That missed [a copy from mid-job, and another machine's lives](archive41-02-a-restore-of-machines-apart-kept-abandoned-days.md).
 
 **Rejected.** Sparing whatever lies before the next read would have kept a trial's days (archive21/03). Generations and lives are numbered alike in a
 trial and in the history that it leaves. A name made of all known brokers' lives was tried first, but a start may begin before any new broker is known, so it

@@ -40,6 +40,7 @@ from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.upgrade.archive_drafts import StoredDrafts
 from gridlink.upgrade.grids import Reading, deferring_refusals, readings
 from gridlink.util.fence import Fence
+from gridlink.util.lives import Course
 from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import Home, is_at_home, original_of
@@ -91,9 +92,9 @@ class RunHandle:
         """A way into the folder that is closed to this link once another has its rank."""
         return fence_for(link, folder, passes)
 
-    def learn_starts(self, link: Link) -> None:
+    def learn_starts(self, link: Link, timeout: float | None = None) -> Course | None:
         """Has the folder learn from the run which earlier writers were of its history."""
-        learn_starts(link)
+        return learn_starts(link, timeout)
 
     def await_finality(self, link: Link) -> None:
         """For a guest that has made its last read: wait while this job may yet rewind past that."""

@@ -1,15 +1,23 @@
 """Machines share no run folder, but the archive and the recording are on a shared file system."""
 
+import re
 import shutil
 import subprocess
+from contextlib import contextmanager, suppress
 from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
 
+import msgspec
+import psutil
 import pytest
 
 import gridlink
 from gridlink import RunHandle
+from gridlink.apps.archive.machines_apart import excesses
 from gridlink.cli.abandoned_files import taking_back
 from gridlink.client import admin
+from gridlink.util.lives import Course
 from tests.apps.ocean import DAY
 from tests.apps.test_archive_files_moved_away import MEANS
 from tests.apps.test_archive_follows_the_present_history import OCEAN
@@ -36,12 +44,13 @@ def archived_job(run, put, value=0):
     rank.result(), job.stop()
 
 
-def guest_job(job, put):
+def guest_job(job, put, value=0, machine=3, then=lambda ocean: None):
     with ocean_of(job) as ocean:
-        guest = archiver(job.run, 3, "--lag", "1d")
+        guest = archiver(job.run, machine, "--lag", "1d")
         status = partial(admin.status, job.folder, PATIENCE)
         wait_until(lambda: any(each.pid == guest.pid and each.call for each in status().ranks))
-        put_daily(ocean, put)
+        put_daily(ocean, put, value)
+        then(ocean)
     guest.result()
 
 
@@ -133,3 +142,111 @@ def test_every_machine_drops_its_own_copies_of_the_totals(start_run):
         put_daily(ocean, range(30))
     results(ranks), job.stop()
     assert 0 < len([*run.path.glob("disk3/archive-folders/*/*/*.cut")]) < 15
+
+
+def guests_days(run):
+    return days(run.path / "out", "ocean_surface")
+
+
+def unwatched_job(run, put):
+    job = Job(run)
+    with ocean_of(job) as ocean:
+        put_daily(ocean, put)
+    job.stop()
+
+
+def copied_in_mid_job(start_run, machines, later):
+    """The copy has days 0 and 1. The guest has then archived the `later` ones, each plus 100."""
+
+    def await_checkpoint(day):
+        wait_until(
+            lambda: admin.browse(job.folder, PATIENCE).components["ocean"].checkpoint == day * DAY
+        )
+
+    def copy_and_go_on(ocean):
+        wait_until(lambda: len([*(run.path / "out").glob("*.nc")]) == 2)
+        ocean.checkpoint(2 * DAY), await_checkpoint(2)
+        with frozen(job):
+            back_up(run, "live", machines)
+        put_daily(ocean, later, 100), await_checkpoint(later[-1] // 2 * 2)
+
+    guest_job(job := Job(run := start_run(OCEAN, up=False)), [0, 1], then=copy_and_go_on)
+    return run, job
+
+
+@contextmanager
+def frozen(job):
+    """With their voters, so that a copy is as good as a snapshot."""
+    brokers = [psutil.Process(each.pid) for each in job.brokers]
+    processes = [each for broker in brokers for each in (broker, *broker.children(recursive=True))]
+    for each in processes:
+        each.suspend()
+    try:
+        wait_until(lambda: all(each.status() == psutil.STATUS_STOPPED for each in processes))
+        yield
+    finally:
+        for each in processes:
+            with suppress(psutil.NoSuchProcess):
+                each.resume()
+
+
+def test_a_restore_of_all_from_mid_job_takes_back_what_a_guest_wrote_later(start_run):
+    run, job = copied_in_mid_job(start_run, range(4), range(2, 6))
+    job.stop(), restore(run, "live"), unwatched_job(run, [2, 3])
+    guest_job(Job(run), [4])
+    assert guests_days(run) == [0, 1, 4]
+
+
+def test_that_of_the_guests_machine_alone_takes_back_nothing(start_run):
+    run, job = copied_in_mid_job(start_run, [3], [2, 3])
+    job.stop(), restore(run, "live")
+    guest_job(Job(run), [4])
+    assert guests_days(run) == [0, 1, 102, 103, 4]
+
+
+def test_a_guest_is_refused_where_it_cannot_tell_which_of_the_two_it_was(start_run):
+    """No checkpoint followed the copy, so the run's records are as after a crash."""
+    run, job = copied_in_mid_job(start_run, range(4), [2, 3])
+    job.stop(), restore(run, "live"), unwatched_job(run, [2, 3])
+    with ocean_of(job := Job(run)) as ocean:
+        put_daily(ocean, [4])
+        guest = archiver(run, 3, "--lag", "1d")
+        assert guest.wait() == 1 and "a job that was broken off" in guest.output
+    assert guests_days(run) == [0, 1, 102, 103]
+    Path(re.search("delete (.*), and start", guest.output)[1]).unlink()
+    job.stop(), guest_job(Job(run), [5])
+    assert guests_days(run) == [0, 1, 102, 103, 5]
+
+
+@pytest.mark.parametrize(
+    ("machines", "left"), [(range(4), [0, 1, 4]), ([1], [0, 1, 102, 103, 4])], ids=["all", "one"]
+)
+def test_a_guest_on_another_machine_takes_back_a_trial_only_if_all_were_restored(
+    start_run, machines, left
+):
+    guest_job(job := Job(run := start_run(OCEAN, up=False)), [0, 1]), job.stop()
+    back_up(run, "cold", machines)
+    guest_job(job := Job(run), [2, 3], 100), job.stop(), restore(run, "cold")
+    if len(machines) > 1:
+        unwatched_job(run, [2, 3])
+    guest_job(Job(run), [4], machine=1)
+    assert guests_days(run) == left
+
+
+@pytest.mark.parametrize(
+    ("seen", "now", "firsts"),
+    [
+        (Course(("a",), (0, 8)), Course(("a", "b"), (0, 9), {"a": (0, 4)}), [5]),
+        (Course(("a", "b"), (0, 8)), Course(("a", "b", "c"), (0, 9), {"a": (0, 4)}), []),
+        (Course(("a",), (0, 4)), Course(("a", "b"), (0, 9), {"a": (0, 4)}), []),
+        (Course(("z", "a"), (0, 8)), Course(("z", "b"), (0, 9)), [1]),
+        (Course(("z", "a"), (0, 8)), Course(("b", "c"), (0, 9)), []),
+    ],
+    ids=["restored", "outlasted a cold start", "crashed", "a trial", "forgotten starts"],
+)
+def test_which_reads_of_another_machines_life_are_in_question(tmp_path, seen, now, firsts):
+    (signature := tmp_path / "other-a_1..life").write_text("1 8")
+    signature.with_suffix(".seen").write_bytes(msgspec.json.encode(seen))
+    handle = SimpleNamespace(path=tmp_path, folder_id="own")
+    coupling = SimpleNamespace(first_abandoned=lambda cut: cut + 1)
+    assert [each.first for each in excesses(handle, [signature], now, coupling, True)] == firsts

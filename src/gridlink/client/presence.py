@@ -8,9 +8,10 @@ from pathlib import Path
 
 from gridlink.client import admin
 from gridlink.client.link import Link
+from gridlink.cluster.metadata import COMMON
 from gridlink.errors import RunStopped, Timeout
 from gridlink.util.fence import Fence, Life
-from gridlink.util.lives import note_starts
+from gridlink.util.lives import Course, note_starts
 from gridlink.wire.records import FENCED, REWOUND, STOPPED
 
 _MOST_DENIALS = 3
@@ -26,12 +27,16 @@ def fence_for(link: Link, folder: Path, passes: str) -> Fence:
     return Fence(folder, passes, life, partial(_confirm, link))
 
 
-def learn_starts(link: Link) -> None:
+def learn_starts(link: Link, timeout: float | None = None) -> Course | None:
     """Before lives are signed or judged. A machine's own folder may be older than the run."""
     identity = link.folder.manifest().identity if link.run_id else None
-    if identity and not identity.run:
-        starts = admin.browse(link.folder, link.run.stalled, ("run",)).run.starts
-        note_starts(link.folder.path, [link.run_id, *starts])
+    if not identity or identity.run:
+        return None
+    view = admin.browse(link.folder, timeout or link.run.stalled, COMMON)
+    note_starts(link.folder.path, [link.run_id, *filter(None, view.run.starts)])
+    starts = tuple(name or link.run_id for name in view.run.latest_starts)
+    ends = {name or link.run_id: end for name, end in view.run.broken_off.items()}
+    return Course(starts, view.reached(), ends)
 
 
 def _confirm(link: Link) -> None:

@@ -17,6 +17,7 @@ from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.wire import messages as m
 from gridlink.wire.env import Env
 from gridlink.wire.folder import BrokerInfo
+from gridlink.wire.records import RunRecord
 
 log = logging.getLogger(__name__)
 
@@ -74,7 +75,7 @@ class Generations:
             self.stay()
 
     def stay(self) -> None:
-        self._publish("run", replace(self._view.run, waking=False, starts=self._starts()))
+        self._publish("run", self._started(replace(self._view.run, waking=False)))
         self._brokers.stay_in(self._view.run.generation)
 
     def begin(self) -> None:
@@ -86,11 +87,17 @@ class Generations:
             for name, record in list(self._view.components.items()):
                 if record.guest and not record.detached:
                     self._registry.detach(m.Detach(0, name))  # Nothing will start it again.
-        self._publish("run", replace(new, starts=self._starts()))
+        self._publish("run", self._started(new))
 
-    def _starts(self) -> tuple[str, ...]:
-        """With this one, which is named after the coordinator's life, since that is random."""
-        return (*self._view.run.starts, f"{self._life:x}")[-_MOST_STARTS:]
+    def _started(self, new: RunRecord) -> RunRecord:
+        """This start is named after the coordinator's life, since that is random."""
+        run = self._view.run
+        starts = (*run.latest_starts, f"{self._life:x}")[-_MOST_STARTS:]
+        ends = dict(run.broken_off)
+        if run.latest_starts and not run.stopping:
+            ends[run.latest_starts[-1]] = self._view.reached()
+        kept = {name: ends[name] for name in starts if name in ends and name != starts[-1]}
+        return replace(new, starts=starts, broken_off=kept)
 
     def is_replayable(self) -> bool:
         """Whether shards are lost, but their disks and the components can make all good again."""

@@ -12,8 +12,20 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec import Struct
+
 from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.own_files import ONLY_OWNER_WRITES
+
+
+class Course(Struct, frozen=True):
+    """What the run's records tell of its past."""
+
+    starts: tuple[str, ...]
+    reached: tuple[int, int]
+    """How many rewinds there were, and the checkpoint that all producers have."""
+    broken_off: dict[str, tuple[int, int]] = {}
+    """What had been `reached` in each start that no stop has ended."""
 
 
 def begin_life(folder: Path, place: str) -> str:
@@ -44,9 +56,13 @@ def _starts(folder: Path) -> list[str]:
     return []
 
 
+def start_of(life: str) -> str:
+    """Empty where the run's folder is shared."""
+    return life.partition("-")[2].rpartition("_")[0]
+
+
 def _is_of_this_history(folder: Path, life: str) -> bool:
-    start, has_start, _ = life.partition("-")[2].partition("_")
-    return bool(has_start) and start in _starts(folder)
+    return bool(start := start_of(life)) and start in _starts(folder)
 
 
 def note_progress(folder: Path, life: str, time: int) -> None:
@@ -55,8 +71,10 @@ def note_progress(folder: Path, life: str, time: int) -> None:
 
 def progress(folder: Path, life: str) -> int | None:
     """The last time that was noted, or -1. None if the folder cannot speak for that life."""
-    if _is_of_this_history(folder, life):
-        return None
+    return None if _is_of_this_history(folder, life) else noted_progress(folder, life)
+
+
+def noted_progress(folder: Path, life: str) -> int | None:
     with suppress(FileNotFoundError, ValueError):
         return int(_note(folder, life).read_bytes() or -1)
     return None

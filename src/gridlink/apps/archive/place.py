@@ -16,6 +16,7 @@ from gridlink.apps.archive.drafts import Drafts, Extents
 from gridlink.apps.archive.folders import note_folder, spare_folder
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.level_names import keep_level_names, level_names
+from gridlink.apps.archive.machines_apart import excesses
 from gridlink.apps.archive.meaning import Meaning, quantities
 from gridlink.apps.archive.months import take_back
 from gridlink.apps.archive.series import Series
@@ -30,6 +31,7 @@ from gridlink.status import REWOUND
 from gridlink.util.durable import make_folder, write_whole
 from gridlink.util.exclusive import exclusively
 from gridlink.util.fence import Fence
+from gridlink.util.lives import Course
 from gridlink.util.own_files import ONLY_OWNER_WRITES
 
 log = logging.getLogger(__name__)
@@ -109,8 +111,9 @@ class Place:
             found.append(ZarrSeries(*where, named) if is_zarr else Series(*where))
         return found
 
-    def fence_in(self, link: Link, fence: Fence) -> None:
-        """Once the rank has joined."""
+    def fence_in(self, link: Link, fence: Fence, course: Course | None) -> None:
+        """Once the rank has joined. It has a `course` where machines share no run folder."""
+        self.course = course
         self._fence, self.coupling = fence, link.couplings[self.coupling.name]
         self.is_guest = link.component not in self.run.components
         self._open(fence.root)
@@ -132,6 +135,7 @@ class Place:
         if (writers.is_abandoned() and not writers.heeded()) or writers.is_refused(link.run_id):
             raise self._another_runs()
         self._refuse_a_present_owner()
+        excess = self._excess(link, unread)
         if self._strangers:
             with self._fence.turn():  # Somebody may be taking back their files.
                 writers.forget(self._strangers)
@@ -145,14 +149,14 @@ class Place:
             note_folder(self.handle, link, self.out)
             self._open_spare(spare_folder(self.handle, link, self._work_folder(self.content)))
         if self.cells and (
-            writers.unheeded() or self._signatures.abandoned(self.coupling.input.every)
+            writers.unheeded() or excess or self._signatures.abandoned(self.coupling.input.every)
         ):
             make_folder(writers.lock.parent)
             # Where files cannot be locked, a component can still go on from a backup.
             is_needed = writers.unheeded() or self.is_guest
             lock = exclusively(writers.lock, shared=True) if is_needed else nullcontext()
             with lock, self._fence.turn():
-                self._leave_abandoned(unread)
+                self._leave_abandoned(unread, excess)
         if self.cells and not self.monthly:  # No read will be compared with what totals have.
             take_back(self.work, self.bounds(unread)[0], self.cells)
 
@@ -175,9 +179,38 @@ class Place:
         """The folders that have them."""
         return [self.work, self.spare] if self.spare and self.spare.exists() else [self.work]
 
-    def _leave_abandoned(self, unread: int) -> None:
+    def _excess(self, link: Link, unread: int) -> dict[Path, int]:
+        """As `Signatures.abandoned`, by the run's records. What is in doubt is refused."""
+        signed, handle = self._signatures.files(), self.handle
+        find = partial(excesses, handle, signed, coupling=self.coupling, is_guest=self.is_guest)
+        if not (self.course and self.cells and any(find(self.course))):
+            return {}
+        # Some life may be of a start that came after this rank had asked.
+        found = [*find(handle.learn_starts(link) or self.course)]
+        certain = [each.first for each in found if each.is_certain]
+        anew = min(
+            [unread, *certain, *map(self.coupling.first_abandoned, self._writers.unheeded())]
+        )
+        if doubted := [each for each in found if each.first < anew]:
+            file, first, _ = min(doubted, key=lambda each: each.first)
+            raise ConfigError(
+                f"{self.out} has {self.coupling.name} from a job that was broken off, and a "
+                f"machine's folder has since gone back into that job. So {self.file_of(first)} and "
+                "what that job wrote later may be of a history that was abandoned. If all machines "
+                "were restored, choose another folder with --out. If the run itself has not gone "
+                f"back, delete {self._work_folder(self.content) / file.name}, and start again."
+            )
+        return {each.signature: each.first for each in found}
+
+    def witness(self, course: Course) -> None:
+        """Notes how far the run's records have come."""
+        self.course = course
+        self._signatures.witness(course)
+
+    def _leave_abandoned(self, unread: int, excess: dict[Path, int]) -> None:
         firsts = [*map(self.coupling.first_abandoned, self._writers.unheeded())]
         abandoned = self._signatures.abandoned(self.coupling.input.every)
+        abandoned |= {file: first for file, first in excess.items() if file.exists()}
         if self._writers.predecessors() and not self._in_run_folder:
             abandoned = {}  # They are its original's.
         if None in abandoned.values():
@@ -262,6 +295,8 @@ class Place:
             is_open = ends_are_open(self.coupling)
             self._writers.describe(self.handle.folder_id, self.handle.path.resolve(), is_open)
             self._signatures.sign()
+            if self.course:
+                self._signatures.witness(self.course)
             self._found = self.steps.names(self.file_of(t))
             is_past |= (self.is_guest or repeated) and self.file_of(t) in self._found
             self._first = t + self.coupling.input.every if is_past else t

@@ -7,10 +7,21 @@ the run's folder.
 
 from pathlib import Path
 
+import msgspec
+
 from gridlink import RunHandle
 from gridlink.spec import Period
 from gridlink.util import lives
 from gridlink.util.durable import sync_folder, write_whole
+
+
+def reads_in(signature: Path) -> list[int]:
+    """Its life's first and last, if it has noted any."""
+    return [int(word) for word in signature.read_bytes().split() if word.isdigit()]
+
+
+def seen_by(signature: Path) -> Path:
+    return signature.with_suffix(".seen")
 
 
 class Signatures:
@@ -32,6 +43,14 @@ class Signatures:
         if self._life:
             lives.note_progress(self._handle.path, self._life, last)
             write_whole(self._file(), f"{first} {last}".encode(), 0o666)
+
+    def witness(self, course: lives.Course) -> None:
+        if self._life and self._file().exists():
+            seen = lives.Course(course.starts, course.reached)
+            write_whole(seen_by(self._file()), msgspec.json.encode(seen), 0o666)
+
+    def files(self) -> list[Path]:
+        return [*self._work.glob("*.life")]
 
     def are_a_twins(self) -> bool:
         """A copy on another file system may have the same `run_id`."""
@@ -68,7 +87,7 @@ class Signatures:
             life, crossing, _ = file.name.split(".")
             if crossing != handle.crossing and not self._in_run_folder:
                 continue
-            times = [int(word) for word in file.read_bytes().split() if word.isdigit()]
+            times = reads_in(file)
             known = lives.progress(handle.path, life) if times else None
             if lives.is_abandoned(handle.path, handle.folder_id, life):
                 found[file] = times[0] if times else None
@@ -79,6 +98,7 @@ class Signatures:
     def forget(self, files: list[Path]) -> None:
         for file in files:
             file.unlink(missing_ok=True)
+            seen_by(file).unlink(missing_ok=True)
         sync_folder(self._work)
 
     def places(self) -> set[str]:
