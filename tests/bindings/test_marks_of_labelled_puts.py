@@ -5,6 +5,8 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from gridlink import UsageError
+from gridlink.grids.files.missing import is_marked
 from tests.bindings.test_labelled_puts import FIELD, GRID, RUN
 
 f4, f8 = np.float32, np.float64
@@ -68,3 +70,42 @@ def test_values_that_only_resemble_a_mark_stay(first_values):
     near = with_first(f8(1.0000001e20), missing_value=f4(1e20))
     worded = with_first(np.int16(7), missing_value="none")
     assert first_values([filled, unpacked, near, worded]) == [0, f4(0.1), 1.0000001e20, 7]
+
+
+def opened(folder, value, **attributes):
+    with_first(value).to_netcdf(path := folder / f"{len([*folder.glob('*.nc')])}.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        (variable,) = (each for each in file.variables.values() if each.ndim == 2)
+        if "_FillValue" in variable.ncattrs():
+            variable.delncattr("_FillValue")
+        if scale := attributes.get("scale_factor"):
+            variable[:] = np.where(FIELD == 1, value, FIELD / scale)
+        variable.setncatts(attributes)
+    return xr.load_dataarray(path)
+
+
+@pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5}, {"scale_factor": f4(0.5)}])
+def test_xarray_leaves_marks_in_text_and_in_packed_arrays_too(first_values, tmp_path, packing):
+    cases = [(kind(-999), "-999") for kind in (f4, f8, np.int16, np.int32)]
+    cases += [(f8(1e20), "1e20"), (f4(1e20), "1.e+20f"), *MARKED]
+    fields = [opened(tmp_path, value, missing_value=mark, **packing) for value, mark in cases]
+    assert first_values(fields) == [None] * len(cases)
+
+
+def test_text_that_is_not_one_number_is_refused(first_values):
+    with pytest.raises(UsageError, match='text "-999 or -99" as its missing_value'):
+        first_values([with_first(f8(-99), missing_value="-999 or -99")])
+
+
+def test_a_mark_beyond_32_bits_hides_no_zero_or_infinity(first_values, tmp_path):
+    cases = [(f8(0), 1e-99), (f8(0), np.finfo(f8).tiny), (f8(np.inf), 1e100)]
+    raw = [with_first(value, missing_value=mark) for value, mark in cases]
+    cases += [(f4(0), 1e-99)]
+    decoded = [opened(tmp_path, value, missing_value=mark) for value, mark in cases]
+    assert first_values(raw + decoded) == [0, 0, np.inf] * 2 + [0]
+    assert first_values([with_first(f8(0), missing_value=0.0)]) == [None]
+
+
+def test_nor_in_a_file():
+    marked = is_marked(np.array([0, 1e-99, 1]), {"missing_value": 1e-99}.get)
+    assert marked.tolist() == [False, True, False]

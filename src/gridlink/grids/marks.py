@@ -17,7 +17,11 @@ def as_numbers(value: Any) -> Floats:
 
 
 def in_either_precision(marks: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
-    """Tools that change a variable's precision leave either it or its marks rounded to 32 bits."""
+    """Tools that change a variable's precision leave either it or its marks rounded to 32 bits.
+
+    A mark beyond the range of 32 bits has no such form: zeros and infinities are values.
+    """
     with np.errstate(over="ignore"):
         single = marks.astype(np.float32)
+        single = single[np.isfinite(single) & (single != 0)]
         return np.concatenate([each.astype(dtype) for each in (marks, single, single.astype(str))])

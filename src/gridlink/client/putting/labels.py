@@ -1,12 +1,13 @@
 """A put's labelled arrays as plain ones. What an array says about itself is used or checked."""
 
+import re
 import sys
 from collections.abc import Hashable, Mapping
 from functools import cache, partial
 from typing import TYPE_CHECKING, Any, TypeGuard
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from gridlink.client.frame import Frame
 from gridlink.client.frame_axes import axes_of
@@ -200,12 +201,16 @@ def _decoded(array: "xarray.DataArray", encoding: Mapping[Any, Any]) -> "xarray.
         return _without_marks(array, encoding)
     if _ENCODING.isdisjoint(array.attrs):
         return array
+    texts = {key: _numbers(key, v) for key in _MARKS if isinstance(v := array.attrs.get(key), str)}
+    array = array.assign_attrs({key: marks for key, marks in texts.items() if marks.size})
+    return _by_xarray(array.variable)
+
+
+def _by_xarray(stored: Any) -> "xarray.DataArray":
     import xarray
 
-    texts = {key: as_numbers(v) for key in _MARKS if isinstance(v := array.attrs.get(key), str)}
-    array = array.assign_attrs({key: marks for key, marks in texts.items() if marks.size})
-    stored = xarray.Dataset({"field": array.variable})
-    return xarray.decode_cf(stored, decode_times=False, decode_timedelta=False)["field"]
+    dataset = xarray.Dataset({"field": stored})
+    return xarray.decode_cf(dataset, decode_times=False, decode_timedelta=False)["field"]
 
 
 def _without_marks(array: "xarray.DataArray", encoding: Mapping[Any, Any]) -> "xarray.DataArray":
@@ -218,17 +223,47 @@ def _without_marks(array: "xarray.DataArray", encoding: Mapping[Any, Any]) -> "x
     marks = _marks(array.attrs)
     if marks.size:
         marks = in_either_precision(marks, array.dtype)
-    if (decoded := _marks(encoding)).size and not _is_packed(encoding):
-        # One that is just as stated has been decoded, so it is a value that was set since.
-        marks = np.append(marks, np.setdiff1d(in_either_precision(decoded, array.dtype), decoded))
+    marks = np.append(marks, _left_by_decoding(encoding, array.dtype))
     if not marks.size:
         return array
     return array.copy(deep=False, data=np.where(np.isin(data := array.values, marks), np.nan, data))
 
 
+def _left_by_decoding(encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+    """What has become of the marks that xarray did not find, since it compares exactly.
+
+    One that it did find is not among them: a value that equals it was set since.
+    """
+    if not (marks := _marks(encoding)).size:
+        return marks
+    is_packed = _is_packed(encoding)
+    stored = np.dtype(encoding.get("dtype", dtype)) if is_packed else dtype
+    if stored.kind == "f":
+        forms = in_either_precision(marks, stored)
+        forms = forms[np.isin(forms, marks) | (np.isfinite(forms) & (forms != 0))]
+    else:
+        with np.errstate(invalid="ignore"):
+            forms = marks.astype(stored)[marks.astype(stored) == marks]
+    numeric = {key: v for key in _MARKS if not isinstance(v := encoding.get(key), str | bytes)}
+    left = forms[~np.isin(forms, _marks(numeric))]
+    if not (is_packed and left.size):
+        return left
+    packing = {key: encoding[key] for key in _ENCODING - {*_MARKS} if encoding.get(key) is not None}
+    return _by_xarray(("mark", left, packing)).values.astype(dtype)
+
+
 def _marks(labels: Mapping[Any, Any]) -> Floats:
-    marks: Floats = np.concatenate([as_numbers(labels.get(key)) for key in _MARKS])
+    marks: Floats = np.concatenate([_numbers(key, labels.get(key)) for key in _MARKS])
     return marks.compress(~np.isnan(marks))
+
+
+def _numbers(key: str, mark: Any) -> Floats:
+    """Text may end as CDL and C write a number's type."""
+    if not isinstance(mark, str) or not re.search(r"\d", mark):
+        return as_numbers(mark)
+    if not (numbers := as_numbers(mark.strip().rstrip("bdflsBDFLS"))).size:
+        raise ValueError(f'has the text "{mark}" as its {key}. Make that a number, or remove it.')
+    return numbers
 
 
 def _is_packed(labels: Mapping[Any, Any]) -> bool:
