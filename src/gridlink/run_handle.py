@@ -277,18 +277,26 @@ class RunHandle:
         """Asks the run's next start for a carryover, without which no mask can widen."""
         widening.request(self.path).touch()
 
-    def note_missed_values(self, link: Link, cut: int) -> None:
-        """The mask's sample missed some, in a put that a rewind to `cut` or before forgets."""
-        (notes := widening.missed(self.path, link.component)).mkdir(exist_ok=True)
-        (notes / f"{len(link.rewinds)}.{cut}").touch()
+    def note_missed_values(self, link: Link, output: str, t: int, cell: int) -> None:
+        """The mask's sample missed some of that put, as in that cell."""
+        notes = widening.missed(self.path, link.component)
+        cut = t - bool(link.spec.outputs[output].ahead)
+        widening.note_miss(notes, len(link.rewinds), cut, widening.Miss(output, t, cell))
+
+    def missed_values(self, link: Link) -> dict[Path, widening.Miss]:
+        """By note, those that are neither settled nor rewound."""
+        return widening.open_misses(widening.missed(self.path, link.component), link.rewinds)
+
+    def settle_missed_values(self, note: Path) -> None:
+        """They have been put, or the user goes on without them."""
+        widening.settle(note)
 
     def has_rewound_missed_values(self, component: str) -> bool:
         """Only then may its mask widen for them: its other ranks may have put that step."""
-        notes = widening.missed(self.path, component).glob("*.*")
-        if not (found := [tuple(map(int, note.name.split("."))) for note in notes]):
+        if not (notes := widening.noted_misses(widening.missed(self.path, component))):
             return False
-        (history, cut), rewinds = min(found), admin.browse(self._folder, 60).run.rewinds
-        return any(each <= cut for each in rewinds[history:])
+        rewinds = admin.browse(self._folder, 60).run.rewinds
+        return any(widening.is_rewound(note, rewinds) for note in notes)
 
     def note_widening(self, narrow: str, wide: Grid) -> None:
         """After a carryover, a `join` takes `wide` for the grid with the digest `narrow`."""

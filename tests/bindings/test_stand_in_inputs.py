@@ -1,5 +1,7 @@
 """A stand-in throws its inputs away, so their settings should not matter."""
 
+import subprocess
+
 import numpy as np
 import pytest
 
@@ -55,3 +57,55 @@ def test_its_own_readers_are_still_told_that_no_grid_has_areas(start_run, tmp_pa
     run.start(gridlink_command("stand-in", "files", *paths, "--until", "0"))
     with pytest.raises(ConfigError, match=r"model\.in.*neither grid has areas"):
         run.join("model", grid=grid_of(4)).get("in", 0)
+
+
+SEA = Grid.rectilinear(
+    np.linspace(0, 360, 7), np.linspace(-90, 90, 4), np.arange(18).reshape(3, 6) > 1
+)
+
+
+def as_polygons(grid, cells):
+    rows, columns = np.divmod(cells, grid.shape[1])
+    lon, lat = grid.lon[columns[:, None] + [0, 1, 1, 0]], grid.lat[rows[:, None] + [0, 0, 1, 1]]
+    return Grid.polygons(lon, lat, cells=cells, shape=grid.shape)
+
+
+@pytest.mark.parametrize("kind", ["whole", "without land", "partial polygons"])
+def test_it_takes_over_a_grid_on_which_the_model_only_read(start_run, tmp_path, kind):
+    run = start_run(RUN.replace('areas = "model"', 'grid = "sea"'))
+    paths, plain = saved([dataset(np.ones((2, 4)))], tmp_path), grid_of(4)
+    cells = {"": plain.index, "sea": SEA.index if kind == "whole" else np.arange(6, 12)}
+    sea = as_polygons(SEA, cells["sea"]) if "polygons" in kind else SEA
+    with (
+        run.join("files", grid={"": plain, "sea": sea}, cells=cells) as files,
+        run.join("model", grid=plain) as link,
+    ):
+        files.put("out", 0, {"x": np.ones((2, 4))}), link.put("air", 0, HEAT)
+        files.get("air", 0), link.get("in", 0)
+    for day in 1, 2, 3:
+        if day == 2:
+            run.down()
+            run.start(gridlink_command("up", run.file, "--dir", run.folder.path)).result()
+        else:
+            up_anew(run)
+        with run.join("model", grid=plain) as link:
+            command = gridlink_command("stand-in", "files", *paths, "--until", f"{day}d")
+            stand_in = run.start(command)
+            link.put("air", day * DAY, HEAT)
+            assert not stand_in.wait(), stand_in.output
+            assert link.get("in", day * DAY)["x"].mean() == 1
+
+
+def test_it_reads_through_a_map_to_a_grid_that_only_the_model_had(start_run, tmp_path):
+    paths = saved([dataset(np.ones((2, 4))), dataset(np.ones((2, 6)))], tmp_path)
+    weights = tmp_path / "map.nc"
+    subprocess.run(gridlink_command("weights", *paths, "-o", weights), check=True)
+    run = start_run(RUN.replace('areas = "model"', f'grid = "sea", weights = "{weights}"'))
+    for day in 0, 1:
+        with run.join("model", grid=grid_of(4)) as link:
+            command = gridlink_command("stand-in", "files", paths[0], "--until", f"{day}d")
+            stand_in = run.start(command)
+            link.put("air", day * DAY, HEAT)
+            assert not stand_in.wait(), stand_in.output
+            assert link.get("in", day * DAY)["x"].mean() == 1
+        up_anew(run)

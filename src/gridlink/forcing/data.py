@@ -23,7 +23,15 @@ from gridlink.config.spec import SCALARS, ComponentSpec, OutputSpec, RunSpec, Ve
 from gridlink.dates import time_label
 from gridlink.errors import ConfigError
 from gridlink.forcing.cycle import Years, refuse_drift, refuse_other_years
-from gridlink.forcing.grid import HiddenValues, Masking, Variable, grid_for, turns
+from gridlink.forcing.grid import (
+    HiddenValues,
+    Masking,
+    Variable,
+    grid_for,
+    is_masked_by_data,
+    turns,
+)
+from gridlink.forcing.input_grids import with_input_grids
 from gridlink.forcing.intervals import adjoining
 from gridlink.forcing.records import (
     Record,
@@ -131,7 +139,9 @@ class ForcingData:
         for key in groups if follows_the_data() else ():
             groups[key] += vectors_in_expressions(run, component, key, partial(is_component, key))
         with handle.reading_grids():
-            made, regions = _grids(spec, forcing, files, groups, region, masking)
+            made, regions, by_data = _grids(spec, forcing, files, groups, region, masking)
+            digests = handle.stored_grids(component) if begun else {}
+            made, parts = with_input_grids(spec, made, regions, begun, digests)
         kept = cache(partial(handle.kept_grids, component, rank, made))
         as_read = kept() if handle.has_unchecked_grids else made  # Bad files need no broker.
         checks = {
@@ -162,11 +172,11 @@ class ForcingData:
         for name in {output.grid for output in spec.outputs.values()} - {SCALARS}:
             # Or `join` might fall back on the file's own mask, and hide other records' values.
             grids[name].read_from = None
-        cells = {}
+        cells, held = {}, regions | parts
         for name, grid in grids.items():
-            count = len(regions[name]) if name in regions else grid.size
+            count = len(held[name]) if name in held else grid.size
             own = np.arange(count * rank // spec.ranks, count * (rank + 1) // spec.ranks)
-            cells[name] = regions[name][own] if name in regions else own
+            cells[name] = held[name][own] if name in held else own
         series = {
             key: {
                 name: Series(
@@ -201,7 +211,7 @@ class ForcingData:
                 refuse_other_years(run, found[0].calendar, origin, last)
             else:
                 refuse_drift(run, forcing.cycle, found[0].time - origin, last)
-        sampled = set() if forcing.keep_mask else checks.keys() - spec.grids.keys() - earlier
+        sampled = set() if forcing.keep_mask else by_data - earlier
         masked = {name: ~grids[name].mask.ravel()[cells[name]] for name in sampled}
         self.rank, self.grids, self.cells, self.narrowed = rank, grids, cells, bool(regions)
         self.eastward = {
@@ -229,8 +239,20 @@ class ForcingData:
         for zeros in self._zeros[output]:
             zeros.before_put(t)
         fields = {name: one.at(t) for name, one in self._series[output].items()}
-        _refuse_unforeseen(fields, self._masked.get(self._outputs[output].grid), t)
+        if (grid := self._outputs[output].grid) in self._masked:
+            _refuse_unforeseen(fields, self._masked[grid], self.cells[grid], t)
         return fields
+
+    def has(self, output: str, cell: int) -> bool:
+        """Whether that cell of the output is this rank's."""
+        return output in self._outputs and cell in self.cells[self._outputs[output].grid]
+
+    def refuse_skipping(self, output: str, t: int, cell: int) -> None:
+        """Of a put that counts as made without that cell, in case the files still have it."""
+        series, cells = self._series[output].items(), self.cells[self._outputs[output].grid]
+        covering = {n: one for n, one in series if not one.span or one.span[0] <= t <= one.span[1]}
+        fields = {name: one.at(t) for name, one in covering.items()}
+        _refuse_unforeseen(fields, cells == cell, cells, t)
 
 
 def _grids(
@@ -240,8 +262,11 @@ def _grids(
     vectors: Mapping[str, Sequence[tuple[str, ...]]],
     narrow: Narrow,
     masking: Callable[[str], Masking],
-) -> tuple[dict[str, Grid], dict[str, Ints]]:
-    """The run file's grids, or else those of the data; and the cells of those that are narrowed."""
+) -> tuple[dict[str, Grid], dict[str, Ints], set[str]]:
+    """The run file's grids, or else those of the data.
+
+    Also the cells of those that are narrowed, and the names of those that the records mask.
+    """
     variables: dict[str, list[Variable]] = {}
     for key, output in spec.outputs.items():
         for name, field_spec in output.fields.items():
@@ -254,7 +279,7 @@ def _grids(
             vector = tuple(map(forcing.variable, partners))
             found = Variable(variable, paths, component, vector, is_named)
             variables.setdefault(output.grid, []).append(found)
-    grids, regions = {}, {}
+    grids, regions, by_data = {}, {}, set()
     for name, found_on in variables.items():
         if name == SCALARS:
             grids[name] = scalar_grid()
@@ -264,13 +289,9 @@ def _grids(
         )
         if cells is not None:
             regions[name] = cells
-    read = {entry.grid for entry in spec.inputs.values()}
-    for name in (read & spec.grids.keys()) - grids.keys():
-        grids[name] = Grid.from_file(spec.grids[name].file, **spec.grids[name].options)
-    whole = (grids[name] for name in (*spec.grids, *grids) if name in grids.keys() - regions.keys())
-    spare = next(whole, scalar_grid())  # inputs are thrown away, so any grid will do
-    grids = dict.fromkeys(read, spare) | grids
-    return grids | {name: scalar_grid() for name in grids.keys() & {SCALARS}}, regions
+        if is_masked_by_data(spec.grids.get(name), found_on):
+            by_data.add(name)
+    return grids, regions, by_data
 
 
 def _records(
@@ -378,14 +399,16 @@ def _refuse_uncovered(run: RunSpec, one: Series, output: OutputSpec, first: int,
         )
 
 
-def _refuse_unforeseen(fields: Mapping[str, Any], masked: Bools | None, t: int) -> None:
+def _refuse_unforeseen(fields: Mapping[str, Any], masked: Bools, cells: Ints, t: int) -> None:
     """The mask of a long series comes from only some of its records."""
-    for name, values in fields.items() if masked is not None else ():
-        if (masked & ~values.mask).any():
-            raise HiddenValues(
+    for name, values in fields.items():
+        if (hidden := masked & ~values.mask).any():
+            error = HiddenValues(
                 f'at t={t}, "{name}" has values in cells that were taken for masked, being missing '
                 "in all the records that were sampled. To go on without those values, add "
                 "--keep-mask. To have them, go back before this put with `gridlink rewind`: later "
                 "jobs then read every record for the mask. Or begin a new run, and name the grid "
                 "in its run file with mask = false."
             )
+            error.cell = int(cells[np.nonzero(hidden)[-1][0]])
+            raise error

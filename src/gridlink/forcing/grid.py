@@ -84,6 +84,15 @@ def grid_for(
     return grid, cells
 
 
+def is_masked_by_data(source: GridSource | None, variables: Sequence[Variable]) -> bool:
+    """A forcing file that is named as the grid gives the mask of only some records and fields."""
+    if source is None:
+        return True
+    is_forcing = any(Path(source.file).samefile(each) for one in variables for each in one.paths)
+    stated = parse_options(source.options)
+    return is_forcing and stated.own_mask and not stated.variable
+
+
 def _read(
     path: str,
     given: Mapping[str, Any],
@@ -95,10 +104,7 @@ def _read(
     begun = masking.begun
     if source is None:
         given = {**given, "mask": False}
-    is_forcing = any(Path(path).samefile(each) for one in variables for each in one.paths)
-    stated = parse_options(given)
-    # A forcing file that is named as the grid gives the mask of only some records and fields.
-    by_data = is_forcing and stated.own_mask and not stated.variable
+    by_data = source is not None and is_masked_by_data(source, variables)
     with ExitStack() as stack:
         try:
             file, options, outline = stack.enter_context(open_outline(path, given))
@@ -130,6 +136,9 @@ def _read(
 
 class HiddenValues(ConfigError):
     """The files have values in cells that the run has masked."""
+
+    cell: int | None = None
+    """One of those cells, if a put has found them."""
 
 
 def _mask(

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.errors import ConfigError
+from gridlink.grids.cells import Cells
 from gridlink.grids.centres import refusal_of_centres
 from gridlink.grids.grid import Grid
 from gridlink.grids.readings import replacing
@@ -28,10 +29,13 @@ def unpack_registrations(packed: Buffer) -> dict[int, Registration]:
 
 
 def whole_grid(ranks: Sequence[Registration], name: str) -> Grid:
-    """Cells that no rank has are masked, and as polygons have 0 for every coordinate."""
     if name not in ranks[0].grids:
         raise ConfigError(f"The component has not registered {grid_label(name)}.")
-    cells = as_owned([registration.grids[name] for registration in ranks])
+    return grid_around(as_owned([registration.grids[name] for registration in ranks]))
+
+
+def grid_around(cells: Cells) -> Grid:
+    """Any other cells are masked, and as polygons have 0 for every coordinate."""
 
     def on_grid(values: NDArray[Any]) -> NDArray[Any]:
         whole = np.zeros((math.prod(cells.shape), *values.shape[1:]), values.dtype)

@@ -1,7 +1,10 @@
 """Notes in the run's folder of masks that have changed, or that a stand-in's files must widen."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from pathlib import Path
+
+from msgspec import Struct, json
 
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.own_files import ONLY_OWNER_WRITES
@@ -14,12 +17,43 @@ def request(folder: Path) -> Path:
     return folder / "widen"
 
 
+class Miss(Struct, frozen=True):
+    output: str
+    time: int
+    cell: int
+    """One of those with values."""
+
+
 def missed(folder: Path, component: str) -> Path:
     """Has a file HISTORY.TIME for each put with values that the sample of a stand-in's mask missed.
 
     HISTORY is the number of rewinds until then, and TIME the last cut that would forget the put.
+    The file holds a `Miss`, until that put is made or the user goes on without the values.
     """
     return folder / f"{component}.missed"
+
+
+def note_miss(notes: Path, history: int, cut: int, miss: Miss) -> None:
+    notes.mkdir(exist_ok=True)
+    write_whole(notes / f"{history}.{cut}", json.encode(miss), 0o666)
+
+
+def noted_misses(notes: Path) -> list[Path]:
+    return sorted(notes.glob("[0-9]*.*"))
+
+
+def is_rewound(note: Path, rewinds: Sequence[int]) -> bool:
+    history, cut = map(int, note.name.split("."))
+    return any(each <= cut for each in rewinds[history:])
+
+
+def open_misses(notes: Path, rewinds: Sequence[int]) -> dict[Path, Miss]:
+    texts = {n: n.read_bytes() for n in noted_misses(notes) if not is_rewound(n, rewinds)}
+    return {note: json.decode(text, type=Miss) for note, text in texts.items() if text}
+
+
+def settle(note: Path) -> None:
+    write_whole(note, b"", 0o666)
 
 
 def note(folder: Path, old: str, new: str, how: str = WIDENED) -> None:

@@ -249,7 +249,7 @@ def _left_by_decoding(encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> NDAr
     if not (is_packed and left.size):
         return left
     packing = {key: encoding[key] for key in _ENCODING - {*_MARKS} if encoding.get(key) is not None}
-    return _by_xarray(("mark", left, packing)).values.astype(dtype)
+    return np.asarray(_by_xarray(("mark", left, packing)), dtype)
 
 
 def _marks(labels: Mapping[Any, Any]) -> Floats:

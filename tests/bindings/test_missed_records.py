@@ -1,0 +1,106 @@
+"""Values that the sample of a stand-in's mask missed are never left out unless the user says so."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from tests.bindings.forced import saved
+from tests.bindings.netcdf_files import dataset
+from tests.bindings.test_spreading_ice import SMALL_SAMPLES
+from tests.harness import gridlink_command
+
+MODEL = """
+import gridlink, numpy as np
+grid = gridlink.Grid.rectilinear(np.linspace(0, 360, 5), np.linspace(-90, 90, 3))
+with gridlink.join("model", grid=grid) as link:
+    for t in range(link.restart_time, link.run.end, 86400):
+        print("read", t // 86400, link.get("in", t)["x"].max().round(), flush=True)
+        link.checkpoint(t + 86400)
+"""
+STOP = "records that were sampled"
+
+
+class Chain:
+    """The south has values only on these days, which no sample has."""
+
+    def __init__(self, folder, *days):
+        self.folder = folder
+        self.write(*days)
+        (folder / "model.py").write_text(MODEL)
+        (folder / "sampling.py").write_text(SMALL_SAMPLES)
+
+    def write(self, *days):
+        values = np.ones((32, 2, 4))
+        values[:, 0] = np.nan
+        values[list(days), 0, list(range(len(days)))] = 7
+        (self.path,) = saved([dataset(values, days=range(32))], self.folder)
+
+    def job(self, end, *options, ranks=1, stand_in="", grid=""):
+        (self.folder / "run.toml").write_text(f"""
+            run = {{ start = "2030-01-01", end = "{end}d" }}
+            storage.keep_checkpoints = 20
+            [components.files]
+            ranks = {ranks}
+            command = "{sys.executable} sampling.py stand-in files {self.path} {stand_in}"
+            outputs.out = {{ every = "1d", fields = ["x"] }}
+            {grid}
+            [components.model]
+            ranks = 1
+            command = "{sys.executable} model.py"
+            checkpoint_every = "1d"
+            inputs.in = "files.out"
+        """)
+        return self.gridlink("run", "run.toml", *options)
+
+    def gridlink(self, *arguments):
+        command = gridlink_command(*arguments, "--dir", "run")
+        return subprocess.run(
+            command, cwd=self.folder, capture_output=True, text=True, timeout=240, check=False
+        )
+
+    def rewind(self, day):
+        self.gridlink("rewind", "--to", f"{day}d").check_returncode()
+
+
+def has_stopped(job):
+    return job.returncode == 1 and STOP in job.stderr
+
+
+def test_a_forcing_file_that_is_named_as_the_grid_is_watched_too(tmp_path):
+    chain = Chain(tmp_path, 2)
+    grid = f'grid = "{chain.path}"'
+    assert has_stopped(chain.job(4, grid=grid))
+    chain.rewind(0)
+    done = chain.job(4, grid=grid)
+    assert not done.returncode and "read 2 7.0" in done.stdout, done.stderr
+
+
+@pytest.mark.parametrize("remedy", ["--keep-mask", "a corrected file"])
+def test_a_rewind_counts_though_an_earlier_miss_was_dealt_with_otherwise(tmp_path, remedy):
+    chain = Chain(tmp_path, 2, 11)
+    assert has_stopped(chain.job(8))
+    if remedy == "a corrected file":
+        chain.write(11)
+    assert not chain.job(8, stand_in=remedy if remedy == "--keep-mask" else "").returncode
+    assert has_stopped(chain.job(13))
+    chain.rewind(8)
+    done = chain.job(13)
+    assert not done.returncode and "read 11 7.0" in done.stdout, done.stderr
+
+
+@pytest.mark.parametrize("remedy", ["rewind", "--keep-mask"])
+def test_other_ranks_do_not_skip_the_put(tmp_path, remedy):
+    """The first of two ranks has no unmasked cell, so the other's puts are whole without it."""
+    chain = Chain(tmp_path, 2)
+    assert not chain.job(1, ranks=2).returncode
+    assert has_stopped(chain.job(5, ranks=2))
+    assert has_stopped(chain.job(6, "--redecompose"))
+    if remedy == "rewind":
+        chain.rewind(1)
+    else:
+        assert not chain.job(6, stand_in=remedy).returncode
+    done = chain.job(8)
+    assert not done.returncode, done.stderr
+    assert ("read 2 7.0" in done.stdout) == (remedy == "rewind")
