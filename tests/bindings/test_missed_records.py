@@ -26,7 +26,7 @@ class Chain:
     """The south has values only on these days, which no sample has."""
 
     def __init__(self, folder, *days):
-        self.folder = folder
+        self.folder, self.run = folder, "run"
         self.write(*days)
         (folder / "model.py").write_text(MODEL)
         (folder / "sampling.py").write_text(SMALL_SAMPLES)
@@ -55,7 +55,7 @@ class Chain:
         return self.gridlink("run", "run.toml", *options)
 
     def gridlink(self, *arguments):
-        command = gridlink_command(*arguments, "--dir", "run")
+        command = gridlink_command(*arguments, "--dir", self.run)
         return subprocess.run(
             command, cwd=self.folder, capture_output=True, text=True, timeout=240, check=False
         )
