@@ -245,7 +245,7 @@ def _left_by_decoding(encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> NDAr
         with np.errstate(invalid="ignore"):
             forms = marks.astype(stored)[marks.astype(stored) == marks]
     numeric = {key: v for key in _MARKS if not isinstance(v := encoding.get(key), str | bytes)}
-    left = forms[~np.isin(forms, _marks(numeric))]
+    left: NDArray[Any] = forms[~np.isin(forms, _marks(numeric))]
     if not (is_packed and left.size):
         return left
     packing = {key: encoding[key] for key in _ENCODING - {*_MARKS} if encoding.get(key) is not None}
