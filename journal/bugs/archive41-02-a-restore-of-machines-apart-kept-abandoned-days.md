@@ -1,4 +1,4 @@
-# A restore of machines that share no folder kept a guest's abandoned days
+# A restore of machines that share no folder kept a guest's abandoned days (partly open)
 
 `archive41/02` and `archive41/04`
 
@@ -20,6 +20,9 @@ A guest renews it every minute, and at its end. The records note what they had r
 
 **Rejected.** Letting the folder judge every start that was broken off would move valid days after a crash and one old disk. Bounding that by the last
 checkpoint would still move those that were saved after it.
+
+**Still open**, with an expected failure in tests/known_issues/test_archives_out_of_reach.py. If the guest noted no checkpoint after a copy from mid-job, and comes
+back on another machine, there is neither sign. To that guest it is a plain crash, after which those days are valid, and must be neither moved nor refused.
 
 **Wrong guesses.** That every start has a name in the records: the first has none. And that a life ends with its start: a guest may outlast a cold start.
 

@@ -11,6 +11,7 @@ from tests.apps.test_archive_follows_the_present_history import OCEAN, back_up
 from tests.apps.test_archive_histories import rewind
 from tests.apps.test_archive_that_nobody_goes_on_with import days, guest_job, moved
 from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.launch import test_archives_of_machines_apart as apart
 from tests.runs.stories import pair
 from tests.runs.test_copy_on_another_file_system import recorded_job
 from tests.runs.test_recording_is_faithful import tape
@@ -53,3 +54,11 @@ def test_a_backup_from_just_after_a_move_goes_on_with_its_recording(story, tape,
     error = outcome(recorded_job, tape, restore(run, tmp_path), 10)
     assert error is None or "a recording of another run" in str(error), error
     promised(error is None, error)
+
+
+@open_bug("archive41/02")
+def test_a_guest_on_another_machine_heeds_a_restore_from_a_jobs_last_interval(start_run):
+    run, job = apart.copied_in_mid_job(start_run, range(4), [2, 3])
+    job.stop(), apart.restore(run, "live"), apart.unwatched_job(run, [2, 3])
+    apart.guest_job(apart.Job(run), [4], machine=1)
+    promised((left := apart.guests_days(run)) == [0, 1, 4], left)
