@@ -318,3 +318,5 @@ Independent testers (models), who had written none of these changes, read each. 
 | A guest's series of directions | Weaker: none resumes a series with `__directions` files, which no release wrote |
 | `test_a_command_has_its_own_folder_and_variables`, and the stand-in whose command never joins | As strict. They follow the fix of `tools30/01` |
 | `test_a_voter_takes_a_new_tenure_on_hearsay_only_for_want_of_a_quorum` | As strict. Its old input has a test of its own, with the opposite result, which is the fix |
+| The oracle of combinations, for float32 in `degC` | The test was wrong: the product gave the correctly rounded mean. As strict otherwise, though unreduced copies get the half unit too |
+| `has_got` in `leaving.py`, and `test_a_launcher_s_temporary_folder_is_new_private_and_removed` | Stricter, and as strict |
