@@ -163,10 +163,10 @@ describes today's system.
 
 | Patch | Its entry |
 | --- | --- |
+| [a-deadlock-that-is-a-timeout](paths/a-deadlock-that-is-a-timeout.patch) | [Polls ended a healthy run with `Deadlock`](bugs/guards21-01-false-deadlock-of-polls.md) |
 | [a-first-start-says-so](paths/a-first-start-says-so.patch) | [New seeds began a new run beside the old one's holders](bugs/failures-07-new-run-beside-the-old.md) |
-| [a-link-shows-the-writer-deleted](paths/a-link-shows-the-writer-deleted.patch) | [A branch of a control that had just been moved took its valid days](bugs/archive41-01-a-branch-of-a-moved-control.md) |
 | [a-get-waits-for-the-last-receipt](paths/a-get-waits-for-the-last-receipt.patch) | [Two reads come again after a power cut](bugs/two-reads-come-again-after-a-power-cut.md) |
-| [more-time-for-a-broker-that-keeps-coming-back](paths/more-time-for-a-broker-that-keeps-coming-back.patch) | [A shard keeps returning to a saturated link](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
+| [a-link-shows-the-writer-deleted](paths/a-link-shows-the-writer-deleted.patch) | [A branch of a control that had just been moved took its valid days](bugs/archive41-01-a-branch-of-a-moved-control.md) |
 | [code-pieces](paths/code-pieces.patch) | [The new step on separate machines](separate-machines.md) |
 | [credit-for-a-read-in-doubt](paths/credit-for-a-read-in-doubt.patch) | [A read in doubt is offered again, with a mark](reads-in-doubt.md) |
 | [credit-only-by-receipts](paths/credit-only-by-receipts.patch) | [A close dropped unread steps, though no put followed it](bugs/known-01-a-close-drops-steps-with-no-put.md) |
@@ -179,10 +179,13 @@ describes today's system.
 | [frames-over-out](paths/frames-over-out.patch) | [The rank's side of the usual step](the-usual-get.md) |
 | [fused-put-and-get](paths/fused-put-and-get.patch) | [Rebuilding the step](the-step.md) |
 | [likeliest-laggard](paths/likeliest-laggard.patch) | [Where the step goes](where-the-step-goes.md) |
+| [more-time-for-a-broker-that-keeps-coming-back](paths/more-time-for-a-broker-that-keeps-coming-back.patch) | [A shard keeps returning to a saturated link](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
+| [no-return-to-an-unsteady-broker](paths/no-return-to-an-unsteady-broker.patch) | [A shard keeps returning to a machine whose link is saturated](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
 | [oasis-ablations](paths/oasis-ablations.patch) | [A library in OASIS's place](oasis.md) |
 | [oasis-lone-plane](paths/oasis-lone-plane.patch) | [A library in OASIS's place](oasis.md) |
 | [oasis-no-brokers](paths/oasis-no-brokers.patch) | [A library in OASIS's place](oasis.md) |
 | [oasis-reader-multiplies](paths/oasis-reader-multiplies.patch) | [A library in OASIS's place](oasis.md) |
+| [one-mask-for-all-views](paths/one-mask-for-all-views.patch) | [A view of an array with no mask](bugs/core8-04-view-of-an-unmasked-array.md) |
 | [orders-only-at-a-ring](paths/orders-only-at-a-ring.patch) | [The step's seven misses](the-seven-misses.md) |
 | [parallel-stages](paths/parallel-stages.patch) | [A holder's disk as a log](holders-log.md) |
 | [patient-digest-writer](paths/patient-digest-writer.patch) | [Answering ranks on native threads](native-lines.md) |
@@ -202,4 +205,4 @@ describes today's system.
 | [step-rounds](paths/step-rounds.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |
 | [views-refused-by-a-search](paths/views-refused-by-a-search.patch) | [Arrays that share memory](bugs/clients1-13-out-arrays-share-memory.md) |
-| [one-mask-for-all-views](paths/one-mask-for-all-views.patch) | [A view of an array with no mask](bugs/core8-04-view-of-an-unmasked-array.md) |
+| [widen-at-once-for-a-missed-record](paths/widen-at-once-for-a-missed-record.patch) | [A wider mask changed reads, dropped others, and spoilt a recording](bugs/parts8-02-what-a-wider-mask-disturbs.md) |

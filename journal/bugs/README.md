@@ -10,24 +10,27 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A checkpoint returned with nothing saved](a-checkpoint-returned-unsaved.md)
 - [Another shard acted on a close after the rank had joined again](a-close-outlived-the-next-join.md)
 - [A dead rank's last cursor made its read count](a-cursor-outlived-its-rank.md)
-- [A first get may skip the get that was under way (open)](a-first-get-may-skip-the-get-under-way.md)
+- [A first get could skip the get that was under way](a-first-get-may-skip-the-get-under-way.md)
 - [A former holder's old disk hid the digests after a power cut](a-former-holder-hid-the-digests.md)
 - [A frozen rank passed for dead after a short outage](a-frozen-rank-passed-for-dead-after-a-short-outage.md)
 - [A get after a take-back was not synced](a-get-after-a-take-back-was-not-synced.md)
 - [A restarted rank could skip one get between puts](a-get-between-puts-could-be-skipped.md)
 - [A get spun for ever at the limit of open files](a-get-spun-at-the-limit-of-open-files.md)
 - [A get that raised had already filled its arrays](a-get-that-raised-had-filled-its-arrays.md)
-- [A guest that dies as its get returns is not dropped (open)](a-guest-that-dies-as-its-get-returns-is-not-dropped.md)
+- [A guest that died as its get returned was not dropped](a-guest-that-dies-as-its-get-returns-is-not-dropped.md)
 - [A large piece passed for a silent broker](a-large-piece-passed-for-silence.md)
 - [A late coordinator disowned a copy that `down` had counted](a-late-coordinator-disowned-a-copy.md)
 - [A replay that differed raised `ValueError`](a-mismatch-was-explained-from-released-pages.md)
 - [A replay that differed after a power cut was served](a-mismatching-replay-is-served.md)
 - [A model that gained checkpoints and `replay = "rewind"` in one edit could not join](a-model-that-gains-checkpoints-is-sent-to-the-beginning.md)
+- [A quarter of a daily total is refused for a 6-hourly output](a-part-of-a-daily-total.md)
 - [A first poll, or a put on its way, completed a deadlock](a-poll-or-a-put-on-its-way-completed-a-deadlock.md)
 - [A power cut forgot which reads were made](a-power-cut-forgets-which-reads-were-made.md)
 - [A put ahead was read, lost and replaced](a-put-ahead-was-read-and-lost.md)
 - [A rank that nobody read cost the run its cuts](a-rank-that-nobody-read-cost-the-run-its-cuts.md)
 - [A replaced rank that was cut off finished its poll](a-replaced-rank-finished-its-poll.md)
+- [After a restore, a viewer that stayed failed every job](a-restore-under-a-viewer-that-stays.md)
+- [A put took a rounded missing-value mark for data](a-rounded-mark-was-put-as-data.md)
 - [The ranks of a guest that was run again began at different steps](a-second-guest-of-several-ranks-was-torn.md)
 - [A shard keeps returning to a machine whose link is saturated](a-shard-keeps-returning-to-a-saturated-link.md)
 - [A rank with a short watchdog never followed a failover](a-short-watchdog-never-followed-a-failover.md)
@@ -36,11 +39,13 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A `down` that came while an exit was judged failed the job](a-stop-overtook-the-judging-of-an-exit.md)
 - [A Zarr store took edited areas for its old records](a-store-took-edited-areas-for-its-old-records.md)
 - [A test stopped the run before its archiver had joined](a-test-stopped-the-run-before-its-archiver-had-joined.md)
+- [A `timedelta` as a timeout raised `TypeError` under `gridlink record`](a-timedelta-timeout-under-record.md)
 - [A wait that failed counted as the rank's own stall](a-wait-that-failed-counted-as-a-stall.md)
 - [A watchdog's `Timeout` ended a put in flight](a-watchdogs-timeout-ended-a-put-in-flight.md)
 - [A withdrawn checkpoint, or a call of `coverage`, completed a deadlock](a-withdrawn-checkpoint-or-coverage-completed-a-deadlock.md)
 - [`DataLost` advised a restart that could not help](advice-for-a-shard-with-no-disk.md)
 - [An earlier life's error restarted a model that had finished](an-earlier-life-s-error-restarted-the-next.md)
+- [An edit gave outputs to a rank that had left](an-edit-gave-outputs-to-a-rank-that-had-left.md)
 - [An interrupt passed for a malformed message](an-interrupt-passed-for-a-malformed-message.md)
 - [After `--remask`, `latest` crashed until the next put](archive-01-latest-crashes-after-remask.md)
 - [A full disk crashed the compressor](archive-02-full-disk-crashes.md)
@@ -70,6 +75,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [`initial` refused the producer's name for a converted field](archive-26-initial-under-the-producers-name.md)
 - [A replaced archiver woke, and wrote old totals](archive-27-woken-rank-spoils-totals.md)
 - [The last held record was put once more](archive-28-last-record-held-too-long.md)
+- [A restore took back the valid days that a trial had only made again](archive-a-restore-took-the-days-that-outlived-a-rewind.md)
 - [Under `run.end`, the archiver left out its last day in silence](archive-last-day-under-run-end.md)
 - [Copies of the monthly totals piled up once a model had ended](archive-lead-copies-of-totals-pile-up.md)
 - [A rewind took back a valid day and month of a removed input](archive21-01-a-valid-day-taken-back.md)
@@ -91,8 +97,11 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A copy in its original's place moved that one's files](archive31-04-a-branch-moved-its-controls-files.md)
 - [A detached archiver kept abandoned days](archive31-05-a-detached-archiver-kept-abandoned-days.md)
 - [A rewind took a valid day out of an archive of 0.5.0](archive31-06-a-rewind-took-a-valid-day-of-0-5-0.md)
-- [A crash fails the job just after the archiver is given checkpoints](archive31-07-a-crash-after-checkpoints-are-added.md)
+- [A crash failed the job just after the archiver was given checkpoints](archive31-07-a-crash-after-checkpoints-are-added.md)
 - [HDF5 looped on a damaged heap of a global attribute](archive31-08-hdf5-looped-after-the-opening.md)
+- [Commands waited for brokers of another release that were still starting](archive31-lead-starting-brokers-of-another-release.md)
+- [A branch of a control that had just been moved took its valid days](archive41-01-a-branch-of-a-moved-control.md)
+- [A restore of machines that share no folder kept a guest's abandoned days (partly open)](archive41-02-a-restore-of-machines-apart-kept-abandoned-days.md)
 - [An archiver whose ranks shared no folder waited for ever](archiver-without-a-shared-folder.md)
 - [A rewind kept half of the put ahead of its cut, or lacked it](between-put-ahead-of-a-cut.md)
 - [Restarts of a reader between puts](between-restarts-under-harsh-faults.md)
@@ -145,7 +154,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A replay went by the run file of before an edit](clients1-12-replay-keeps-an-old-run-file.md)
 - [A get filled arrays that shared memory](clients1-13-out-arrays-share-memory.md)
 - [A guest left out one of two outputs with like names](clients1-14-guest-drops-an-output.md)
-- [A stand-in fails on an input that it throws away (open)](clients1-15-discarded-input-is-planned.md)
+- [A stand-in fails on an input that it throws away](clients1-15-discarded-input-is-planned.md)
 - [A merge averaged opposite fluxes](clients1-16-opposite-fluxes-merged.md)
 - [Archived vectors came back unturned](clients1-17-archived-vectors-unturned.md)
 - [Labels in the run file alone were not used](clients1-19-labels-only-in-run-file.md)
@@ -185,6 +194,15 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A job held its last mean](clients30-09-job-held-its-last-mean.md)
 - [A broker's pause of 3 s at the stop ended a chain](clients30-11-a-pause-at-the-stop-ended-a-chain.md)
 - [Daily means by `ncra` were refused](clients30-12-means-by-ncra.md)
+- [Spare totals piled up on machines with a run folder each](clients40-01-spare-totals-piled-up.md)
+- [A job stopped its brokers under a guest archiver](clients40-02-a-job-stopped-under-its-guest.md)
+- [A mean that xarray had merged with a sum was taken for a total](clients40-03-mean-beside-a-sum.md)
+- [Means that CDO had dated anew came early](clients40-04-means-dated-anew.md)
+- [A guest never found its spare totals](clients40-06-a-guests-spare-totals.md)
+- [One machine's old disk took valid days out of the archive and the recording](clients40-07-one-old-disk-took-back-valid-files.md)
+- [A backup from just after a move is restored as a copy (open)](clients40-09-a-backup-from-just-after-a-move.md)
+- [A machine's old status took back valid days, or left abandoned ones](clients40-10-an-old-status-took-back-valid-days.md)
+- [A trial's abandoned days were written over a store's valid ones](clients40-11-abandoned-days-overwrote-a-store.md)
 - [A recording with halos could not be replayed](clients6-01-halos-refuse-a-replay.md)
 - [A replay's budget counted repeated cells twice](clients6-02-replay-counts-repeats-twice.md)
 - [A forcing or initial file on a square grid was transposed](clients6-03-square-file-transposed.md)
@@ -206,6 +224,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [`nearest` is missing above valid cells](clients9-08-nearest-source-is-invalid.md)
 - [Two sound xarray puts were refused](clients9-09-sound-xarray-puts-refused.md)
 - [A grid in single precision did not copy onto itself](clients9-12-slivers-in-single-precision.md)
+- [The oracle of combinations did not allow for a rounding in kelvin](combination-550542-rounding-in-kelvin.md)
 - [A copy of a run refused the archive that was copied with it](combinations-copy-refuses-its-own-archive.md)
 - [An edit made an archiver of several ranks lose half-written days](connectors-01-edit-loses-half-written-days.md)
 - [A rewind took away the files of an input whose name extends another's](connectors-02-rewind-takes-another-inputs-files.md)
@@ -298,10 +317,19 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [The upgrade stopped a sound chain with a `"hold"` reader](cuts21-10-upgrade-stops-a-sound-chain.md)
 - [A guest that attached again after each timeout stalled the model](cuts31-01-retrying-guest-stalls-the-model.md)
 - [A put after the loop was saved as a true one at `run.end`](cuts31-02-seldom-closing-put-is-a-guess.md)
-- [A run fails if one rank of a reader with checkpoints detaches and exits](cuts31-03-one-detached-rank-closes.md)
+- [A run failed if one rank of a reader with checkpoints detached and exited](cuts31-03-one-detached-rank-closes.md)
 - [An edit that nobody asked for hid saved steps](cuts31-04-unasked-edit-hides-saved-steps.md)
 - [A detached reader kept reads that a rewind had forgotten](cuts31-05-detached-reader-keeps-abandoned-reads.md)
 - [`check` passed another `--region` that changed only the mask](cuts31-06-check-misses-a-curvilinear-region.md)
+- [A detached rank that came back and exited held its component's checkpoints](cuts41-01-a-detached-ranks-exit-held-the-checkpoints.md)
+- [A job's end took the last reads of a rank that had left](cuts41-02-a-jobs-end-took-a-ranks-last-reads.md)
+- [A chain of jobs never got past the edit that gave its archiver checkpoints](cuts41-03-a-chain-never-got-past-its-edit.md)
+- [One cut is never made if a reader gains checkpoints ahead of a stand-in's cut](cuts41-03-rest-a-reader-past-a-stand-ins-cut.md)
+- [An archiver refused its own files after a second edit](cuts41-04-an-archiver-refused-its-own-files.md)
+- [A rewind left a gap in the archive of an added input](cuts41-05-a-rewind-skipped-an-added-inputs-reads.md)
+- [A run that 0.6.0 had left in `archive31/07`'s state named no way out](cuts41-lead-a-run-that-0-6-0-left-stuck.md)
+- [`|| [ $? -lt 2 ]` forgave the status 3](cuts43-02-any-comparison-forgave-every-status.md)
+- [A guest that kept dying held a finished job for ever](cuts43-04-a-dying-guest-held-a-finished-job.md)
 - [`Grid.lon` showed a damaged copy of a large grid](damaged-copy-of-a-grid.md)
 - [An old disk beside a log with one rotten step passed for the whole shard](disks3-01-old-disk-beside-a-rotten-step.md)
 - [A given-up broker that woke made its machine end healthy ranks](disks3-02-given-up-broker-fails-the-run.md)
@@ -443,8 +471,16 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A model with no checkpoint at the run's end passed for crashed](jobs32-01-a-finished-model-had-to-join-again.md)
 - [Another program's `|| true`, or a pipe in `bash -c`, hid a crash](jobs32-02-words-of-a-command-hid-a-crash.md)
 - [`run` stopped under a reader whose producer was also started by hand](jobs32-03-a-second-reader-by-hand-was-cut-off.md)
-- [A backup in its original's old place speaks for it (open)](jobs32-04-a-backup-in-its-originals-old-place.md)
-- [A forgiven status fails the job if another program follows (open)](jobs32-05-a-forgiven-status-before-another-program.md)
+- [A backup in its original's old place spoke for it](jobs32-04-a-backup-in-its-originals-old-place.md)
+- [A forgiven status failed the job if another program followed](jobs32-05-a-forgiven-status-before-another-program.md)
+- [A share failed a rank that its script had started in the background](jobs41-01-a-share-failed-a-background-rank.md)
+- [A producer's rank with no cells ended the wait for a guest](jobs41-02-an-idle-rank-ended-the-wait-for-a-guest.md)
+- [Another program's `|| [ $? -eq 1 ]` forgave the model](jobs41-03-another-programs-status-forgave-the-model.md)
+- [An OASIS job stopped before its guest had met the end](jobs41-04-an-oasis-job-stopped-before-its-guest-closed.md)
+- [A guest that failed in the last wait lost its reads](jobs41-05-a-guest-that-came-back-lost-its-last-reads.md)
+- [Three ways to forgive a status no longer did](jobs41-06-three-forms-no-longer-forgave.md)
+- [A quick reboot of the first node leaves the job idle (open)](jobs41-07-a-quick-reboot-of-the-first-node.md)
+- [Two failed launches passed for one crash that repeats](jobs41-08-failed-launches-passed-for-one-crash.md)
 - [`gridlink report` took damaged files as they were](k26-damaged-report-files.md)
 - [A job without a first coordinator, or a holder after a power cut, did not ask for a next one](k34-waits-for-a-first-coordinator.md)
 - [A broker's long turn passes for its death](k35-long-turns.md)
@@ -545,6 +581,10 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A new holder did not go round a partition to its lender](lines-07-no-way-round-to-a-lender.md)
 - [Kept means were copied before the puts](lines-08-kept-means-copied-first.md)
 - [Joins failed while a resumed run read its disk](lines-09-join-during-the-disk-check.md)
+- [A copy that got its original's old inode spoke for it (partly open)](links41-01-a-copy-with-its-originals-old-inode.md)
+- [A backup whose steps were of an earlier job than its records could not go on](links41-02-a-backup-with-steps-of-an-earlier-job.md)
+- [A voter that was cut from another kept its seat](links41-03-a-tunnelled-voter-kept-its-seat.md)
+- [A spare replaced a machine before it had dug its tunnel](links41-04-a-spare-came-before-the-tunnel.md)
 - [`conserve = "add"` dropped an integral that no cell could take](methods-01-add-drops-an-integral.md)
 - [A total became a flux by the wrong radius](methods-01-radius-of-the-model.md)
 - [Some directions turned the long way](methods-02-more-directions.md)
@@ -664,9 +704,9 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A climatology of snapshots was refused](public-10-climatology-of-snapshots.md)
 - [A steady direction of -20 was put as 340 between records](public-11-signed-directions.md)
 - [Two rivers' month was no mean of their days](public-12-month-of-two-rivers.md)
-- [Maps and means blend directions](public-13-directions-were-blended.md)
-- [A slow third disk slows every synced put (open)](reads31-01-a-slow-third-disk-slows-every-put.md)
-- [A far holder's slow disk slows every get (open)](reads31-06-a-slow-far-disk-slows-every-get.md)
+- [Maps and means blended directions](public-13-directions-were-blended.md)
+- [A slow third disk slowed every synced put, and nothing named it (open in part)](reads31-01-a-slow-third-disk-slows-every-put.md)
+- [A far holder's slow disk slowed every get](reads31-06-a-slow-far-disk-slows-every-get.md)
 - [A guest that died inside `attach` held the producers for `stalled`](record-02-a-guest-dies-as-it-attaches.md)
 - [A poll was held by a rank that it did not need](record-03-poll-held-by-unrelated-rank.md)
 - [A poll never learnt that its producer was dead](record-04-poll-never-learns-of-a-death.md)
@@ -699,6 +739,12 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A shutdown of the first node left the job idle](record3-04-shutdown-of-the-first-node.md)
 - [A full disk at a machine's start gave an error that named no file](record3-full-disk-at-a-machines-start.md)
 - [Holders that were lost as a Slurm job stopped ended the chain](record3-holders-lost-as-a-job-stops.md)
+- [An idle reader that was lost with its broker could skip a read](record4-01-an-idle-reader-on-a-lost-machine-skips.md)
+- [After a power cut, a merge's `next_time` named a read that was gone](record4-02-a-merge-offers-a-released-read.md)
+- [No way round a link to the coordinator](record4-03-no-way-round-a-link-to-the-coordinator.md)
+- [After a power cut, a rank that no source reaches repeated its reads unmarked](record4-04-a-rank-without-sources-repeats-unmarked.md)
+- [A machine with no ranks that came back late ended its chain with 0](record4-05-a-late-machine-ended-its-chain.md)
+- [One broken job shifted its chain off the puts ahead](record5-01-a-broken-job-shifted-its-chain.md)
 - [A recorded rank without cells crashed at a repeated read](recording-01-rank-without-cells.md)
 - [A recording's label showed every component's env](recording-label-holds-env.md)
 - [After `recover`, a join was never answered](recover-gives-a-life-twice.md)
@@ -724,6 +770,11 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [The check of room counted a piece once for each of its readers](room-shared-pieces-counted-twice.md)
 - [The couplings did not fit one message](scale-01-couplings-overflow-a-message.md)
 - [Set-up of thousands of inputs made brokers pass for dead](scale-02-set-up-passes-for-dead.md)
+- [`SCRIPR` weights differ from OASIS3-MCT's](scripr-differs.md)
+- [After a detach and a crash, `next_time` gave the input's first read](simulator-41400142-next-time-of-a-detached-rank.md)
+- [The simulator's referee asked again for a read that no rewind had forgotten](simulator-47000153-referee-asked-for-a-held-read-again.md)
+- [A slow read kept a departed shard in a broker's memory](simulator-54300085-a-slow-read-kept-a-shard-in-memory.md)
+- [A detach forgot the reads of the rank's earlier lives](simulator-54300095-a-detach-forgot-earlier-lives-reads.md)
 - [The simulator rotted both holders' disks in a move, and demanded success](simulator-rotted-both-disks-in-a-move.md)
 - [Six slips of the fixes to closes, guests and lifelines](six-slips-of-the-fixes-to-closes-guests-and-lifelines.md)
 - [Closed links kept their memory](size-01-closed-links-pile-up.md)
@@ -748,6 +799,12 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [In a heterogeneous job, sound nodes passed for lost](specs-11-heterogeneous-job.md)
 - [A job that an array's task had submitted asked about the wrong job](specs-12-job-submitted-from-an-array.md)
 - [A speed test raised in a broker at its limit of open files](speed-test-at-the-file-limit.md)
+- [A rewind did not widen a stand-in's mask after an earlier miss](standins41-03-a-rewind-after-an-earlier-miss.md)
+- [`--redecompose` skipped a put whose values the mask had hidden](standins41-04-other-ranks-skipped-missed-values.md)
+- [A stand-in lacked the grids on which its model only read](standins41-05-06-grids-on-which-a-model-only-read.md)
+- [A forcing file that was named as the grid lost values silently](standins41-07-a-named-forcing-grid-dropped-values.md)
+- [Open: a float32 mark misses the integer that it was rounded from](standins41-08-a-float-mark-on-large-integers.md)
+- [Open: a branch from before a missed record stops at it again](standins41-09-a-branch-misses-the-record-again.md)
 - [A slow member of etcd was replaced again and again](starved-learner.md)
 - [A run that needed more than its disk was let in](storage-01-run-outgrows-its-disk.md)
 - [A closed consumer's reads outgrew the plan](storage-02-closed-consumer-outgrows-the-plan.md)
@@ -822,6 +879,14 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Under Slurm, a drained node passed for a lost one](tools4-08-drained-node-passes-for-lost.md)
 - [A drained machine that was switched off held the run for a quarter of an hour](tools4-09-drained-machine-that-goes.md)
 - [The mean that is open at a gain of vectors depends on the ranks](tools4-10-gained-vector-depends-on-ranks.md)
+- [A broker's pause ended the wait for a reader that was started by hand](tools40-01-a-pause-ended-the-wait-for-a-reader.md)
+- [A backup that spanned a job's end could be neither started nor rewound (partly open)](tools40-02-a-backup-across-jobs.md)
+- [Restored voters gave up their disks one by one, on a leftover's word](tools40-03-restored-voters-gave-up-one-by-one.md)
+- [A later program's `|| true` forgave the model](tools40-04-a-later-programs-forgiveness.md)
+- [A job that got on and then had SIGTERM did not part the futile ones](tools40-05-a-broken-off-job-did-not-count.md)
+- [A suspension of the job passed for its reader's stall](tools40-06-a-suspension-passed-for-a-stall.md)
+- [A drained broker stayed a mark keeper](tools40-lead-a-drained-broker-stays-a-mark-keeper.md)
+- [A chain of short jobs never replaced a lost voter](tools40-lead-short-jobs-keep-a-lost-voter.md)
 - [A branch did not notice a map that was written anew](tools6-01-branch-forgets-the-maps.md)
 - [`down` exited with 0 though steps had one copy, or none](tools6-02-down-succeeds-after-a-loss.md)
 - [A guest's name could not become a component's](tools6-03-guest-becomes-a-component.md)
@@ -916,6 +981,16 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A merge of a river's outflow and the sea's inflow was refused](values4-05-outflow-and-inflow.md)
 - [`mm.6h-1` was converted 3.6 times too large](values4-dot-before-a-count.md)
 - [A maximum through a second-order map had a fraction over 1](values4-fractions-of-extremes.md)
+- [A repeated get between puts changed at the upgrade](values41-01-between-at-the-upgrade.md)
+- [A merge of directions could point the opposite way](values41-02-merge-of-directions.md)
+- [Snapshots were refused as means, for CDO's history](values41-03-snapshots-refused-as-means.md)
+- [A runoff map in a merge lost its water](values41-04-runoff-map-in-a-merge.md)
+- [Small misses of directions](values41-05-small-misses-of-directions.md)
+- [Means that were dated anew came early if each had its file](values41-06-means-one-to-a-file.md)
+- [A merged temperature was blended as a direction](values43-01-temperature-blended-as-a-direction.md)
+- [After an edit, a merge's unnamed part was blended plainly again](values43-02-unnamed-part-after-an-edit.md)
+- [Snapshots that CDO had masked were refused as means](values43-03-cdo-history-with-a-mask.md)
+- [The viewer's area mean of 350 and 10 degrees was 180](values43-04-viewers-mean-of-directions.md)
 - [Eastward winds were still turned for a wind stress](values5-01-eastward-winds-in-a-stress.md)
 - [Snapshots were taken for means](values5-02-snapshots-taken-for-means.md)
 - [A dot after a power was read as a decimal point](values5-03-dot-after-a-power.md)
@@ -959,6 +1034,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [`recover` from a voter that had missed a join lost a producer's steps](voters-18-recover-from-a-voter-that-missed-a-join.md)
 - [`recover` from a voter that was cut off went back without being asked](voters-19-recover-from-a-voter-that-was-cut-off.md)
 - [A voter that is lost while a sound one's seat changes hands takes the quorum with it](voters-20-a-loss-while-a-seat-changes-hands.md)
+- [Two leftover voters undid a restore in silence (partly open)](voters-21-two-leftover-voters-undid-a-restore.md)
 - [Servicing machines in turn left a seat empty](voters21-01-a-rolling-drain-left-a-seat-empty.md)
 - [A sound voter lost its seat to a machine that could not vote](voters21-02-a-seat-for-a-machine-that-cannot-vote.md)
 - [`recover` refused a whole voter if no broker had a copy](voters21-03-recover-needed-a-brokers-copy.md)
