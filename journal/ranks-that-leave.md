@@ -9,7 +9,7 @@ producers wait, and the run fails (`cuts31/03`).
 | Do without any detached rank, closed or not | A detached rank that still takes checkpoints would get another `restart_time` than its peers whenever it lagged. That program is right today |
 | Do without a closed one at the very next checkpoint | Ranks that close on either side of a run's last checkpoint would restart apart, and one would find its reads gone. They recover today |
 | Do without it once the others are two checkpoints on, or at the job's end | It failed chains under `mpirun` that had worked (`cuts41/02`) |
-| The same, but at a job's end only if the rank would repeat no read, or the job would make no progress | Chosen. Nearly every run that gets so far failed before |
+| The same, but a rank that would repeat a read only if a put before `run.end` would wait, or the job would make no progress | Chosen. Nearly every run that gets so far failed before |
 
 Once a rank is left behind it stays so, in later jobs and after edits, until a rewind reaches its checkpoint. Otherwise each job
 would wait for a rank that may not be started at all.

@@ -93,18 +93,19 @@ function is_taken(t: Time): boolean; begin
     & forall r: Rank do taken[r][t] | is_excused(r, t) end;
 end;
 
--- Nobody is newly left behind before the others are two checkpoints on. The job's end will do
--- for a rank that would repeat no read, or if the job would otherwise make no progress.
-procedure settle(); var is_needed, is_due: boolean; begin
-  is_needed := exists t: Time do t >= checkpoint + 2 & is_taken(t) end
+-- A rank that would repeat no read is left behind two checkpoints on, or at the job's end. Any other
+-- is left only if a put would wait for it before the run's end, or the job would make no progress.
+procedure settle(); var is_needed, is_late: boolean; begin
+  is_needed := (STEPS > checkpoint + LEAD & exists t: Time do t >= checkpoint + 2 & is_taken(t) end)
     | (checkpoint = 0 & is_taken(JOB_END));
-  is_due := is_needed | (is_taken(JOB_END) & forall r: Rank do
-    taken[r][JOB_END] | gone[r] | FLAW = job_end_strands end);
+  is_late := exists t: Time do (t >= checkpoint + 2 | t = JOB_END) & is_taken(t) end;
   for t: Time do
-    if is_taken(t) & (is_due | forall r: Rank do taken[r][t] | left_at[r] >= 0 end) then
+    if is_taken(t) & (is_needed | forall r: Rank do taken[r][t] | left_at[r] >= 0
+      | (is_late & (gone[r] | FLAW = job_end_strands)) end)
+    then
       for r: Rank do if !taken[r][t] & left_at[r] < 0 then
         left_at[r] := checkpoint;
-        assert is_needed | gone[r] "a job's end takes no read from a restart";
+        assert is_needed | gone[r] "a rank that need not be left loses no read";
       end; end;
       add(reader_cuts, t); checkpoint := t;
       settle_detaches(); settle_detaches();

@@ -12,7 +12,11 @@ end. Every later job failed with `StepReleased`. 0.6.0 restarted both ranks at t
 **Fix.** They do so only if the rank would repeat no read, or if the job would otherwise make no progress, which failed in 0.6.0.
 The rule is now in `protocol/leaving.m`, whose variant `job_end_strands` is the old one.
 
-**Cost.** Otherwise the next job begins one checkpoint earlier, as in 0.6.0.
+**Second find** (`cuts43/01`). A job that ended two checkpoints on did the same, though the run could have finished without leaving the rank.
+Such a rank is now left only if a put before `run.end` would wait for it. A run with no end cannot know, and still leaves it two checkpoints on.
+The model then found that one rank's leaving could take along another that had skipped a checkpoint, so each checkpoint is judged by its own absent ranks.
+
+**Cost.** Otherwise the next job begins at that rank's checkpoint, as in 0.6.0.
 
 **Test.** `test_a_jobs_end_takes_no_read_from_a_rank_that_left_between_checkpoints` in tests/runs/test_ranks_that_detach_alone.py. I saw
 it fail without the fix. The test after it guards jobs of one interval.

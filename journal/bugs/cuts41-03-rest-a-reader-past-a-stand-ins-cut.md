@@ -1,6 +1,6 @@
-# One cut is never made if a reader gains checkpoints ahead of a stand-in's cut
+# One cut was never made if a reader gained checkpoints ahead of a stand-in's cut
 
-`cuts41-03-rest`, open.
+`cuts41-03-rest`
 
 **Found by** a developer (a model) who read the fix of `cuts41/03`.
 
@@ -9,6 +9,6 @@ it checkpoints. A rewind to 40 takes it to 60, and 60 never becomes a cut. By re
 
 **Cause.** `Edit._record` counts the cuts before `until` as the reader's, but not `until` itself, to which the rewind takes it.
 
-**Fix.** Not yet made. With `until + 1` there, this test and those of tests/runs/test_checkpoints_added_by_an_edit.py pass.
+**Fix.** It counts `until` too. That costs nothing.
 
-**Test.** An expected failure in tests/known_issues/test_a_cut_after_checkpoints_are_added.py. It passes if the stand-in stops at the cut.
+**Test.** `test_the_time_to_which_a_rewind_takes_it_can_become_a_cut` in tests/runs/test_checkpoints_added_by_an_edit.py, which was an expected failure.

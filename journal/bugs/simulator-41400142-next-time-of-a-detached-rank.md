@@ -1,4 +1,6 @@
-# After a detach and a crash, `next_time` gave the input's first read
+# After a detach and a crash, `next_time` gives the input's first read
+
+`simulator-41400142`, open.
 
 **Found by** the simulator (seed 41400142, `--harsh --leaving`), and as a tester's lead.
 
@@ -7,12 +9,11 @@ first read, and that get raised `StepReleased`. A program that cuts its own file
 
 **Cause.** The holders send a detached rank no cursor, so it began with a fresh one. It asked them what is kept only after a close.
 
-**Fix.** It asks them if it is detached, too. So `next_time` raises `StepReleased`, as it always did in a later job.
+**Tried and undone.** Having it ask them if it is detached, so that `next_time` raises `StepReleased` as it does in a later job. That failed
+a right model, which printed `next_time` at its start and made no more gets (`cuts43/03`). The true position would do, but the holders
+would have to keep and send a detached rank's cursor. That has not been built.
 
-**Cost.** None.
+**The seed.** The get's error was right: without checkpoints a detach is final at once, and stands until the run rewinds. The workload now
+accepts it from such a rank that has itself asked to detach, and has not read since. It still requires every read of the last history.
 
-**Test.** `test_after_a_crash_next_time_says_that_it_has_detached` in tests/runs/test_detaching.py. I saw it fail without the fix. At the
-commit where the seed failed, this one change makes it pass.
-
-**Wrong guess.** That the workload was too strict. The get's error was right, since the detach stood until the run rewound. But the
-workload made that get only because `next_time` had named it. The workload is unchanged.
+**Test.** An expected failure in tests/known_issues/test_next_time_after_a_detach.py. tests/runs/test_detaching.py has the model that the attempt failed.

@@ -146,3 +146,33 @@ def test_short_jobs_get_on_while_its_next_read_is_two_cuts_away(start_run):
     run = edited_at_40(start_run, run_file(reads, checkpoint_every=20), reads=reads)
     assert [job(run, "--for", "20").wait() for _ in range(2)] == [75, 0]
     assert archived(run, "ocean") == ["0000", "0040"]
+
+
+def forced(**log):
+    text = 'storage.recover = "together"\n'
+    text += model("air", puts=True, reads={"ocean": {"max_behind": 9}}, checkpoint_every=20)
+    text += model("ocean", puts=True, command="gridlink stand-in ocean ocean.nc")
+    reads = {"ocean": LAGGED | {"max_behind": 9}}
+    return text + model("log", reads=reads, command="gridlink archive", **log)
+
+
+def advance(air, start):
+    put(air, *gets(air, start, start + 20)), air.checkpoint(start + 20)
+
+
+@pytest.mark.parametrize("last_put", [30, 50])
+def test_the_time_to_which_a_rewind_takes_it_can_become_a_cut(story, last_put):
+    run = story(forced())
+    with run.link("air") as air, run.link("ocean") as ocean, run.link("log") as log:
+        put(ocean, 0, 10), advance(air, 0), put(ocean, 20, 30), advance(air, 20)
+        put(ocean, *range(40, last_put + 10, 10)), gets(log, 0, last_put + 30)
+    run.down(), edit(run, forced(checkpoint_every=20)).up()
+    rewind(run, 40)
+    with run.link("air") as air, run.link("ocean") as ocean, run.link("log") as log:
+        assert log.restart_time == 60
+        put(ocean, 40, 50), advance(air, 40)
+    done = cli("rewind", "--dir", run.dir, "--to", "60")
+    assert not done.returncode, done.stderr
+    with run.link("ocean") as ocean, run.link("log") as log:
+        put(ocean, 60)
+        assert gets(log, log.restart_time, 90) == [60, 70, 80]

@@ -53,12 +53,12 @@ def test_its_other_ranks_lose_nothing_in_this_job_or_the_next(story, delivery):
     assert detached(run) == ["air"]
 
 
-def test_after_a_crash_next_time_says_that_it_has_detached(story):
-    run = story(pair())
+def test_a_model_that_has_detached_may_ask_for_next_time_after_a_crash(story):
+    run = story(pair(air={"puts": True}))
     ocean, air = run.link("ocean"), run.link("air")
     put(ocean, 0, 10), read(air, 0, 10), air.detach(), air.abort()
-    with pytest.raises(gridlink.StepReleased, match="detached"):
-        run.link("air").next_time("ocean")
+    (air := run.link("air")).next_time("ocean"), put(air, 0)
+    assert air.next_time("out") == 10
 
 
 def test_the_key_may_be_added_between_jobs_and_makes_a_close_a_detach(story):

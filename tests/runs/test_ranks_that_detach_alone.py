@@ -206,11 +206,21 @@ def chain(start_run, recover, end, log):
 
 
 @RECOVERIES
-def test_a_jobs_end_takes_no_read_from_a_rank_that_left_between_checkpoints(start_run, recover):
-    run = chain(start_run, recover, 30, LOG.replace("link.detach()", "link.detach(); break"))
-    assert (command := job(run, "--for", "20")).wait() == 75, command.output
+@pytest.mark.parametrize("length", ["20", "40"])
+def test_a_jobs_end_takes_no_read_from_a_rank_that_left_between_checkpoints(
+    start_run, recover, length
+):
+    run = chain(start_run, recover, 50, LOG.replace("link.detach()", "link.detach(); break"))
+    assert (command := job(run, "--for", length)).wait() == 75, command.output
     job(run).result()
     assert notes(run, "log", 1) == [0, 10, 10]
+
+
+@RECOVERIES
+def test_it_is_left_behind_if_the_runs_last_put_would_wait_for_it(start_run, recover):
+    run = chain(start_run, recover, 60, LOG.replace("link.detach()", "link.detach(); break"))
+    job(run).result()
+    assert notes(run, "log") == [*range(0, 60, 10)]
 
 
 @RECOVERIES

@@ -87,7 +87,9 @@ class _Model(Inexact):
         try:
             self._read_and_leave()
         except errors.StepReleased:  # `gridlink run` would not have started it again.
-            if self.key == GUEST or self._referee.left < self._referee.plans.keys():
+            referee = self._referee
+            is_final = self.key in referee.have_asked and not self._spec.checkpoint_every
+            if self.key == GUEST or not (is_final or referee.left >= referee.plans.keys()):
                 raise
         self._referee.left |= {self.key} - {GUEST}
 

@@ -58,7 +58,7 @@ class ReadCursor:
         self.skipped_to = 0
         self._detached = name not in joined.inputs
         self._begin = guest_begin or 0
-        self._may_have_gaps = guest_begin is not None or joined.resumed or self._detached
+        self._may_have_gaps = guest_begin is not None or joined.resumed
         """Whether reads after `unread` may have been released."""
         self.is_initial = True
         """This life has made no read, or only those of the `initial` file."""

@@ -231,8 +231,8 @@ class Edit:
         if spec.checkpoint_every and not spec.outputs and (gains or time == spec.repeats_from):
             # It takes none before its next read, and the run's cuts must not wait for that.
             until = min([time, *(each.first_forgotten(level.time) for each in inputs)])
-            passed = due_times(cut_period(self.run) or spec.checkpoint_every, level.time + 1, until)
-            cuts = tuple(sorted({*cuts, *passed}))
+            period = cut_period(self.run) or spec.checkpoint_every
+            cuts = tuple(sorted({*cuts, *due_times(period, level.time + 1, until + 1)}))
         kept = {each.name: self._feeds[each.key] for each in inputs if each.key in self._feeds}
         same_ranks = known and spec.ranks == view.specs[name].ranks
         is_kept = old.detached_ranks if same_ranks else ()
