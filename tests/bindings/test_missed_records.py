@@ -18,7 +18,22 @@ with gridlink.join("model", grid=grid) as link:
     for t in range(link.restart_time, link.run.end, 86400):
         print("read", t // 86400, link.get("in", t)["x"].max().round(), flush=True)
         link.checkpoint(t + 86400)
+open(f"model.{link.run.end // 86400}", "w").close()
 """
+FAILING_LAST = """
+import os, time
+from gridlink.apps import stand_in
+from gridlink.forcing import HiddenValues
+def at(data, output, t, at=stand_in.ForcingData.at):
+    try:
+        return at(data, output, t)
+    except HiddenValues:
+        while not os.path.exists("model.5"):
+            time.sleep(0.05)
+        raise
+stand_in.ForcingData.at = at
+"""
+"""Or the job might end between a get and its checkpoint, where no run can be redecomposed."""
 STOP = "records that were sampled"
 
 
@@ -56,9 +71,11 @@ class Chain:
 
     def gridlink(self, *arguments):
         command = gridlink_command(*arguments, "--dir", self.run)
-        return subprocess.run(
+        done = subprocess.run(
             command, cwd=self.folder, capture_output=True, text=True, timeout=240, check=False
         )
+        print(*arguments, done.returncode, done.stdout, done.stderr)
+        return done
 
     def rewind(self, day):
         self.gridlink("rewind", "--to", f"{day}d").check_returncode()
@@ -94,6 +111,7 @@ def test_a_rewind_counts_though_an_earlier_miss_was_dealt_with_otherwise(tmp_pat
 def test_other_ranks_do_not_skip_the_put(tmp_path, remedy):
     """The first of two ranks has no unmasked cell, so the other's puts are whole without it."""
     chain = Chain(tmp_path, 2)
+    (tmp_path / "sampling.py").write_text(FAILING_LAST + SMALL_SAMPLES)
     assert not chain.job(1, ranks=2).returncode
     assert has_stopped(chain.job(5, ranks=2))
     assert has_stopped(chain.job(6, "--redecompose"))
