@@ -20,3 +20,5 @@ If meanwhile it is the coordinator's own member that cannot rejoin, a stop still
 seed may lack the records. That is true, and the tunnel has no part in it. It was so in one of two real runs on three machines.
 
 **Test.** The last four in tests/cluster/test_choosing_voters.py, each seen to fail without the fix. The tester's script held in five runs of five.
+The stop's wait and its `NotSaved` are the second expected failure in tests/known_issues/test_links_to_the_coordinator.py. It runs the coordinator's
+classes without processes, and is told which member has no vote.

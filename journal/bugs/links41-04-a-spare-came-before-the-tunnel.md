@@ -16,3 +16,4 @@ as before. So with that set well below its default, the spare may still come fir
 
 **Test.** `test_a_machine_that_only_the_coordinator_misses_has_time_to_dig_its_tunnel`, in tests/simulator/test_spares.py, seen to fail without the fix.
 The tester's script held in four runs of four.
+What is left is the first expected failure in tests/known_issues/test_links_to_the_coordinator.py. It is the same story in the simulator, with `timeouts.lost` at 30 s.

@@ -16,3 +16,4 @@ They have no values. To mark every read would never end, and would keep the rank
 **Cost.** Such a rank's reads are marked for three intervals after a power cut, and so for longer than its siblings'.
 
 **Test.** The last in `tests/runs/test_marks_after_a_power_cut.py`, seen to fail without the fix.
+What is left is an expected failure in `tests/known_issues/test_ranks_without_sources.py`: with checkpoints every 40, the reads from 130 on are unmarked.

@@ -19,3 +19,5 @@ and were given another, between the backup and the restore.
 **Test.** `test_restored_voters_that_come_one_by_one_keep_their_disks_beside_a_leftover`, in tests/launch/test_seats_change_hands.py, and
 `test_a_voter_that_would_have_no_seat_yields_to_no_silence` in tests/cluster/test_seating.py. Both were seen to fail without the fix. The test before
 the latter had pinned the yielding, and now has a voter that is seated anew.
+What is left is the last expected failure in tests/known_issues/test_voters.py. Without processes, it shows that two of the three restored voters yield.
+The hang that follows from that was found by reading, and has not been run.

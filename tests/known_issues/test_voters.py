@@ -2,7 +2,10 @@
 
 from gridlink import GridlinkError
 from gridlink.client import admin
+from gridlink.cluster.store.embedded_etcd.hearsay import PATIENCE
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.seating import Attendee, Seating
+from tests.cluster.test_seating import OURS, STRANGER, seed, told
 from tests.cluster.test_seats_and_stops import Cluster
 from tests.harness import gridlink_command, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
@@ -42,3 +45,18 @@ def test_no_rank_goes_on_from_an_undone_job_before_the_last_restored_voter_has_c
     outvoted(job := restored(start_run, ["m0", "m1"]), free_seeds())
     found = outcome(restart_of, job)
     promised(isinstance(found, GridlinkError) or found == (10, 10), found)
+
+
+@open_bug("tools40/03")
+def test_restored_voters_keep_a_quorum_though_two_had_since_been_given_other_seats():
+    """Each is alone with the leftover at first. One that yields puts its member's disk aside."""
+    leftover, later = Attendee(STRANGER.voter, OURS, True), Seating()
+    for seat, attendee in (0, leftover), (1, seed(0)), (2, seed(1)):
+        later = later.giving({seat: attendee.voter}, "ours")
+    kept = []
+    for me in map(seed, range(3)):
+        hearsay = told(me, later, sender=leftover)
+        assert hearsay.latest.seating == later and hearsay.own.seating == Seating()
+        hearsay.review(me, False, PATIENCE)
+        kept += [me.voter.name] * (hearsay.own.seating == Seating())
+    promised(len(kept) >= 2, f"only {kept} kept the backup's records")
