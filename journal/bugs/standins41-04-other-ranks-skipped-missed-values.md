@@ -17,3 +17,5 @@ was rejected, since the mask may have widened for a later miss.
 ([standins42/01](standins42-01-later-files-skip-a-missed-put.md)).
 
 **Test.** tests/bindings/test_missed_records.py::test_other_ranks_do_not_skip_the_put. It was seen to fail without the fix.
+Its first form had a race: the job could end between the model's get and its checkpoint, where `--redecompose` is rightly refused.
+A slow model showed that. The stand-in's rank now fails only once the model has ended.

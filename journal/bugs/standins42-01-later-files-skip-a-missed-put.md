@@ -11,4 +11,4 @@ nobody had said `--keep-mask`. With the first file, that job stops again.
 **Cause.** The rank that stopped had no unmasked cell, so the put was whole without it. `ForcingData.refuse_skipping` looks in the files
 to see whether the value is still there, and takes files that do not cover its time for corrected ones. No fix has been attempted.
 
-**Test.** The last in tests/known_issues/test_marks_and_misses.py, an expected failure. It holds the rank's stop back until the model has read day 2.
+**Test.** The last in tests/known_issues/test_marks_and_misses.py, an expected failure. It holds the rank's stop back until the model has ended.

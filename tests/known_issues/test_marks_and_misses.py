@@ -5,24 +5,9 @@ import numpy as np
 from gridlink.grids.files.missing import is_marked
 from tests.bindings.forced import saved
 from tests.bindings.netcdf_files import dataset
-from tests.bindings.test_missed_records import MODEL, Chain, has_stopped
+from tests.bindings.test_missed_records import FAILING_LAST, Chain, has_stopped
 from tests.bindings.test_spreading_ice import SMALL_SAMPLES
 from tests.known_issues.verdict import open_bug, promised
-
-_NOTES_ITS_READS = """\
-        open(f"read{t // 86400}", "w").close()
-"""
-_STOPS_AFTER_THE_READ = """
-import os, time
-from gridlink import RunHandle
-
-def note_late(*arguments, note=RunHandle.note_missed_values):
-    while not os.path.exists("read2"):
-        time.sleep(0.05)
-    note(*arguments)
-
-RunHandle.note_missed_values = note_late
-"""
 
 
 @open_bug("standins41/08")
@@ -48,8 +33,7 @@ def test_a_branch_from_before_a_missed_record_has_its_values(tmp_path):
 def test_other_ranks_do_not_skip_a_missed_put_that_their_files_no_longer_cover(tmp_path):
     """The first of two ranks has no unmasked cell, so the other's puts are whole without it."""
     chain = Chain(tmp_path, 2)
-    (tmp_path / "model.py").write_text(MODEL + _NOTES_ITS_READS)
-    (tmp_path / "sampling.py").write_text(_STOPS_AFTER_THE_READ + SMALL_SAMPLES)
+    (tmp_path / "sampling.py").write_text(FAILING_LAST + SMALL_SAMPLES)
     stopped = chain.job(5, ranks=2)
     assert has_stopped(stopped) and "read 2 1.0" in stopped.stdout, stopped.stderr
     values = np.ones((29, 2, 4))
