@@ -92,7 +92,22 @@ def test_xarray_leaves_marks_in_text_and_in_packed_arrays_too(first_values, tmp_
     assert first_values(fields) == [None] * len(cases)
 
 
-def test_text_that_is_not_one_number_is_refused(first_values):
+def test_text_may_be_a_list_or_as_fortran_writes_it(first_values, tmp_path):
+    cases = [(f4(1e20), "1.0D+20"), (f8(-888), "-999, -888"), (f8(5), "-999 -888")]
+    fields = [opened(tmp_path, value, missing_value=mark) for value, mark in cases]
+    assert first_values(fields) == [None, None, 5]
+
+
+def test_an_integer_beside_its_exact_mark_is_data(first_values, tmp_path):
+    field = opened(tmp_path, np.int32(100000000), missing_value=np.int32(99999999))
+    assert first_values([field]) == [100000000]
+
+
+def test_a_mark_too_small_for_the_arrays_type_hides_no_zero(first_values):
+    assert first_values([with_first(f4(0), missing_value=1e-99)]) == [0]
+
+
+def test_text_that_is_not_numbers_is_refused(first_values):
     with pytest.raises(UsageError, match='text "-999 or -99" as its missing_value'):
         first_values([with_first(f8(-99), missing_value="-999 or -99")])
 

@@ -241,8 +241,16 @@ def test_a_guest_on_another_machine_takes_back_a_trial_only_if_all_were_restored
         (Course(("a",), (0, 4)), Course(("a", "b"), (0, 9), {"a": (0, 4)}), []),
         (Course(("z", "a"), (0, 8)), Course(("z", "b"), (0, 9)), [1]),
         (Course(("z", "a"), (0, 8)), Course(("b", "c"), (0, 9)), []),
+        (Course(("a", "b"), (0, 8)), Course(("b", "c"), (0, 9)), []),
     ],
-    ids=["restored", "outlasted a cold start", "crashed", "a trial", "forgotten starts"],
+    ids=[
+        "restored",
+        "outlasted",
+        "crashed",
+        "a trial",
+        "forgotten starts",
+        "only its own forgotten",
+    ],
 )
 def test_which_reads_of_another_machines_life_are_in_question(tmp_path, seen, now, firsts):
     (signature := tmp_path / "other-a_1..life").write_text("1 8")

@@ -24,4 +24,5 @@ def in_either_precision(marks: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[An
     with np.errstate(over="ignore"):
         single = marks.astype(np.float32)
         single = single[np.isfinite(single) & (single != 0)]
-        return np.concatenate([each.astype(dtype) for each in (marks, single, single.astype(str))])
+        held = marks[(marks.astype(dtype) != 0) | (marks == 0)]
+        return np.concatenate([each.astype(dtype) for each in (held, single, single.astype(str))])

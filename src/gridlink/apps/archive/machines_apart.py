@@ -36,7 +36,8 @@ def excesses(
         life, seen = file.name.partition(".")[0], _seen(file)
         if (start := lives.start_of(life)) not in now.starts:
             # The records forget their oldest starts, but none after one that they still have.
-            if seen and start in seen.starts and {*seen.starts} & {*now.starts}:
+            known = seen.starts if seen else ()
+            if start in known and {*known[: known.index(start)]} & {*now.starts}:
                 yield Excess(file, reads[0], True)
             continue
         # A life may outlast a cold start of the brokers.

@@ -237,7 +237,8 @@ def _left_by_decoding(encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> NDAr
     if not (marks := _marks(encoding)).size:
         return marks
     is_packed = _is_packed(encoding)
-    stored = np.dtype(encoding.get("dtype", dtype)) if is_packed else dtype
+    stored = np.dtype(encoding.get("dtype", dtype))
+    stored = stored if is_packed or stored.kind in "iu" else dtype
     if stored.kind == "f":
         forms = in_either_precision(marks, stored)
         forms = forms[np.isin(forms, marks) | (np.isfinite(forms) & (forms != 0))]
@@ -258,10 +259,11 @@ def _marks(labels: Mapping[Any, Any]) -> Floats:
 
 
 def _numbers(key: str, mark: Any) -> Floats:
-    """Text may end as CDL and C write a number's type."""
+    """Text may be a list, in which each number is written as CDL, C or Fortran would."""
     if not isinstance(mark, str) or not re.search(r"\d", mark):
         return as_numbers(mark)
-    if not (numbers := as_numbers(mark.strip().rstrip("bdflsBDFLS"))).size:
+    words = [word.rstrip("bdflsBDFLS") for word in re.split(r",\s+|\s+", mark.strip())]
+    if not (numbers := as_numbers([word.lower().replace("d", "e") for word in words])).size:
         raise ValueError(f'has the text "{mark}" as its {key}. Make that a number, or remove it.')
     return numbers
 
