@@ -143,6 +143,7 @@ describes today's system.
 - [Where the step goes](where-the-step-goes.md)
 - [The step's seven misses](the-seven-misses.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes.md)
+- [What the fixes of guests, directions and slow disks cost](cost-of-the-later-fixes.md)
 - [The size of the source](size-of-the-source.md)
 - [The step's figures](step-figures.md)
 - [The new step on separate machines](separate-machines.md)

@@ -102,6 +102,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Commands waited for brokers of another release that were still starting](archive31-lead-starting-brokers-of-another-release.md)
 - [A branch of a control that had just been moved took its valid days](archive41-01-a-branch-of-a-moved-control.md)
 - [A restore of machines that share no folder kept a guest's abandoned days (partly open)](archive41-02-a-restore-of-machines-apart-kept-abandoned-days.md)
+- [A forgotten start made a guest's valid days pass for abandoned](archive43-01-a-forgotten-start-moved-valid-days.md)
+- [The new reading of marks refused or hid good data](archive43-02-marks-that-took-too-much.md)
 - [An archiver whose ranks shared no folder waited for ever](archiver-without-a-shared-folder.md)
 - [A rewind kept half of the put ahead of its cut, or lacked it](between-put-ahead-of-a-cut.md)
 - [Restarts of a reader between puts](between-restarts-under-harsh-faults.md)
@@ -324,12 +326,13 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A detached rank that came back and exited held its component's checkpoints](cuts41-01-a-detached-ranks-exit-held-the-checkpoints.md)
 - [A job's end took the last reads of a rank that had left](cuts41-02-a-jobs-end-took-a-ranks-last-reads.md)
 - [A chain of jobs never got past the edit that gave its archiver checkpoints](cuts41-03-a-chain-never-got-past-its-edit.md)
-- [One cut is never made if a reader gains checkpoints ahead of a stand-in's cut](cuts41-03-rest-a-reader-past-a-stand-ins-cut.md)
+- [One cut was never made if a reader gained checkpoints ahead of a stand-in's cut](cuts41-03-rest-a-reader-past-a-stand-ins-cut.md)
 - [An archiver refused its own files after a second edit](cuts41-04-an-archiver-refused-its-own-files.md)
 - [A rewind left a gap in the archive of an added input](cuts41-05-a-rewind-skipped-an-added-inputs-reads.md)
 - [A run that 0.6.0 had left in `archive31/07`'s state named no way out](cuts41-lead-a-run-that-0-6-0-left-stuck.md)
 - [`|| [ $? -lt 2 ]` forgave the status 3](cuts43-02-any-comparison-forgave-every-status.md)
 - [A guest that kept dying held a finished job for ever](cuts43-04-a-dying-guest-held-a-finished-job.md)
+- [A job fails if a reader's rank crashes just after another has left](cuts43-06-a-peers-crash-just-after-a-rank-has-left.md)
 - [`Grid.lon` showed a damaged copy of a large grid](damaged-copy-of-a-grid.md)
 - [An old disk beside a log with one rotten step passed for the whole shard](disks3-01-old-disk-beside-a-rotten-step.md)
 - [A given-up broker that woke made its machine end healthy ranks](disks3-02-given-up-broker-fails-the-run.md)
@@ -771,7 +774,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [The couplings did not fit one message](scale-01-couplings-overflow-a-message.md)
 - [Set-up of thousands of inputs made brokers pass for dead](scale-02-set-up-passes-for-dead.md)
 - [`SCRIPR` weights differ from OASIS3-MCT's](scripr-differs.md)
-- [After a detach and a crash, `next_time` gave the input's first read](simulator-41400142-next-time-of-a-detached-rank.md)
+- [After a detach and a crash, `next_time` gives the input's first read](simulator-41400142-next-time-of-a-detached-rank.md)
 - [The simulator's referee asked again for a read that no rewind had forgotten](simulator-47000153-referee-asked-for-a-held-read-again.md)
 - [A slow read kept a departed shard in a broker's memory](simulator-54300085-a-slow-read-kept-a-shard-in-memory.md)
 - [A detach forgot the reads of the rank's earlier lives](simulator-54300095-a-detach-forgot-earlier-lives-reads.md)
@@ -805,6 +808,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A forcing file that was named as the grid lost values silently](standins41-07-a-named-forcing-grid-dropped-values.md)
 - [Open: a float32 mark misses the integer that it was rounded from](standins41-08-a-float-mark-on-large-integers.md)
 - [Open: a branch from before a missed record stops at it again](standins41-09-a-branch-misses-the-record-again.md)
+- [Open: `--redecompose` skips a missed put that the files no longer cover](standins42-01-later-files-skip-a-missed-put.md)
 - [A slow member of etcd was replaced again and again](starved-learner.md)
 - [A run that needed more than its disk was let in](storage-01-run-outgrows-its-disk.md)
 - [A closed consumer's reads outgrew the plan](storage-02-closed-consumer-outgrows-the-plan.md)
