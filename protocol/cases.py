@@ -69,6 +69,7 @@ CASES = [
     Case("leaving", "leaving", "REWINDS=2"),
     Case("leaving", "leaving_lagged", "LAG=1 REWINDS=1"),
     Case("leaving", "leaving_with_skips", "SKIPS=true STEPS=3 REWINDS=1"),
+    Case("leaving", "skips_beyond_the_lead", "SKIPS=true STEPS=3 LEAD=2 REWINDS=1"),
     Case("leaving", "one_rank_leaves", "STAYS=true STEPS=6 REWINDS=1"),
     Case("leaving", "leaving_at_a_jobs_end", "JOB_END=2 REWINDS=1"),
     Case("leaving", "leaving_in_a_short_job", "JOB_END=1 REWINDS=1"),
