@@ -104,6 +104,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A restore of machines that share no folder kept a guest's abandoned days (partly open)](archive41-02-a-restore-of-machines-apart-kept-abandoned-days.md)
 - [A forgotten start made a guest's valid days pass for abandoned](archive43-01-a-forgotten-start-moved-valid-days.md)
 - [The new reading of marks refused or hid good data](archive43-02-marks-that-took-too-much.md)
+- [After the upgrade, one old disk turns a guest away from its archive (open)](archive43-06-an-old-disk-after-the-upgrade.md)
 - [An archiver whose ranks shared no folder waited for ever](archiver-without-a-shared-folder.md)
 - [A rewind kept half of the put ahead of its cut, or lacked it](between-put-ahead-of-a-cut.md)
 - [Restarts of a reader between puts](between-restarts-under-harsh-faults.md)
@@ -588,6 +589,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A backup whose steps were of an earlier job than its records could not go on](links41-02-a-backup-with-steps-of-an-earlier-job.md)
 - [A voter that was cut from another kept its seat](links41-03-a-tunnelled-voter-kept-its-seat.md)
 - [A spare replaced a machine before it had dug its tunnel](links41-04-a-spare-came-before-the-tunnel.md)
+- [A drain of the coordinator took the quorum while the other two voters were cut apart (open)](links43-01-a-drain-of-the-voter-that-joins-two-others.md)
+- [A backup that was made across two jobs of 0.6.0 cannot go on (open)](links43-02-a-backup-of-0-6-0-across-jobs.md)
 - [`conserve = "add"` dropped an integral that no cell could take](methods-01-add-drops-an-integral.md)
 - [A total became a flux by the wrong radius](methods-01-radius-of-the-model.md)
 - [Some directions turned the long way](methods-02-more-directions.md)
@@ -748,6 +751,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [After a power cut, a rank that no source reaches repeated its reads unmarked](record4-04-a-rank-without-sources-repeats-unmarked.md)
 - [A machine with no ranks that came back late ended its chain with 0](record4-05-a-late-machine-ended-its-chain.md)
 - [One broken job shifted its chain off the puts ahead](record5-01-a-broken-job-shifted-its-chain.md)
+- [Both holders of a shard that die as a `--share` job stops end its chain (open)](record5-02-holders-lost-as-a-shared-job-stops.md)
 - [A recorded rank without cells crashed at a repeated read](recording-01-rank-without-cells.md)
 - [A recording's label showed every component's env](recording-label-holds-env.md)
 - [After `recover`, a join was never answered](recover-gives-a-life-twice.md)
