@@ -62,6 +62,9 @@ class World:
     def now(self) -> float:
         return self._now
 
+    def seeds(self) -> list[str]:
+        return []
+
     def later(self, delay: float, action: Callable[[], None], charged: bool = True) -> None:
         heapq.heappush(self._events, (self._now + delay, next(self._order), charged, action))
 

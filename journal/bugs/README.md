@@ -752,6 +752,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A machine with no ranks that came back late ended its chain with 0](record4-05-a-late-machine-ended-its-chain.md)
 - [One broken job shifted its chain off the puts ahead](record5-01-a-broken-job-shifted-its-chain.md)
 - [Both holders of a shard that die as a `--share` job stops end its chain (open)](record5-02-holders-lost-as-a-shared-job-stops.md)
+- [A rewind leaves a tight cycle one put short of room (open)](record5-03-less-room-after-a-rewind.md)
 - [A recorded rank without cells crashed at a repeated read](recording-01-rank-without-cells.md)
 - [A recording's label showed every component's env](recording-label-holds-env.md)
 - [After `recover`, a join was never answered](recover-gives-a-life-twice.md)

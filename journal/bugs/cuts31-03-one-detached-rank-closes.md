@@ -17,6 +17,7 @@ last one as its own `restart_time`. [Ranks that leave](../ranks-that-leave.md) h
 **Open.** If it closed with reads after its last checkpoint, a restart finds those reads gone, and gets `StepReleased`. `gridlink run`
 goes on without a rank that it started by itself, but under `mpirun` that error ends the job. A producer keeps its steps from one
 floor on, so it cannot keep those few alone. tests/known_issues/test_ranks_that_leave_without_a_checkpoint.py has the expected failure.
+By its trace, simulator seed 58000082 (`--harsh --leaving`) meets this too.
 
 **Test.** tests/runs/test_ranks_that_detach_alone.py, whose first test was an expected failure, and the seeds 194, 212, 215 and
 259 in tests/simulator/test_leaving.py.
