@@ -9,6 +9,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A checkpoint did not wait out a stall of the disks](a-checkpoint-did-not-wait-out-a-stall.md)
 - [A checkpoint returned with nothing saved](a-checkpoint-returned-unsaved.md)
 - [Another shard acted on a close after the rank had joined again](a-close-outlived-the-next-join.md)
+- [A copy that was given the writer's freed inode took back its days](a-copy-with-the-writers-inode-took-its-days.md)
 - [A dead rank's last cursor made its read count](a-cursor-outlived-its-rank.md)
 - [A first get could skip the get that was under way](a-first-get-may-skip-the-get-under-way.md)
 - [A former holder's old disk hid the digests after a power cut](a-former-holder-hid-the-digests.md)

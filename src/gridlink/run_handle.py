@@ -43,7 +43,7 @@ from gridlink.util.fence import Fence
 from gridlink.util.lives import Course
 from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.identity import Home, is_at_home, original_of
+from gridlink.wire.identity import Home, home_at, is_at_home, original_of
 from gridlink.wire.records import STOPPED
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import Status
@@ -170,6 +170,12 @@ class RunHandle:
         """Tells the run's folder from a copy, and from another machine's. A backup has the same."""
         home = self._folder.manifest().home
         return home.nonce if home else ""
+
+    @property
+    def inode(self) -> str:
+        """Tells the run's folder from a backup too, even one that was given its freed inode."""
+        home = home_at(self.path, "")
+        return f"{home.inode}-{home.inode_generation}"
 
     def find_other(self, folder_id: str, near: str) -> Path | None:
         """Another folder with that `folder_id`, if it is at that path, or beside it or this one."""

@@ -12,8 +12,10 @@ import pytest
 import xarray
 
 from gridlink import RunHandle, attach
+from gridlink.apps.archive.folders import has_written
 from gridlink.apps.archive.zarr_store import rejoin
 from gridlink.cli.abandoned_files import take_back
+from gridlink.wire import identity
 from gridlink.wire.folder import RunFolder
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import restore
@@ -182,6 +184,15 @@ def moved(run, place):
     run.folder = RunFolder(run.dir)
     run.up().down()
     return run
+
+
+def test_a_folder_that_is_given_the_writers_freed_inode_has_not_written(start_run, monkeypatch):
+    """No test can make a file system use an inode again, so only its generation is changed."""
+    out = (run := start_run(OCEAN, up=False)).path / "out"
+    guest_job(run, range(4), "--out", out)
+    assert has_written(RunHandle(run.dir), out)
+    monkeypatch.setattr(identity, "_inode_generation", lambda _: -1)
+    assert not has_written(RunHandle(run.dir), out)
 
 
 def test_so_does_a_copy_of_one_that_has_just_moved_to_another_disk(start_run, tmp_path):

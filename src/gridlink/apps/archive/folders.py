@@ -35,7 +35,7 @@ def has_written(handle: RunHandle, out: Path) -> bool:
 
 
 def _mark(handle: RunHandle, note: Path) -> Path:
-    return note.with_suffix(f".{handle.path.stat().st_ino}.inode")
+    return note.with_suffix(f".{handle.inode}.inode")
 
 
 def known_folders(handle: RunHandle) -> list[Path]:
