@@ -3,6 +3,7 @@
 Each note says how a bug showed, its cause, and its fix. [Known issues](../../README.md#known-issues) lists those that are open.
 
 - [A broker that was killed during the start ended the job](a-broker-killed-during-the-start-ended-the-job.md)
+- [A broker stamps its disk in the old place of a folder that has just moved (open)](a-broker-stamps-the-old-place-of-a-moved-folder.md)
 - [A call failed before `lost` had passed, after its shard had moved](a-call-failed-early-after-moves.md)
 - [A call went on after a signal's handler had closed its link](a-call-went-on-after-a-handler-had-closed-its-link.md)
 - [After a rewind, a checkpoint asked for a get from before the cut](a-checkpoint-before-the-first-get-between-puts.md)
