@@ -121,7 +121,11 @@ class Ranks:
         )
 
     def _elsewhere(self, others: list[RankStatus]) -> list[RankStatus]:
-        """It raises at a second look, by which a moved archive would have its signs again."""
+        """Those that are in this job, with no sign here.
+
+        It raises at a second look, by which a moved archive would have its signs again. A rank
+        that waits in a get cannot leave one meanwhile.
+        """
         with suppress(FileNotFoundError):
             self._seen.update(os.listdir(self._folder))
         signs = {self._sign(rank.rank, rank.pid): rank for rank in others if rank.pid}
@@ -133,7 +137,7 @@ class Ranks:
                 f"{self._folder.parents[1]}, so no file can be finished. Give all the ranks one "
                 "--out that they share, or use one rank: no read is lost."
             )
-        return [signs[sign] for sign in self._unseen]
+        return [signs[sign] for sign in lacking if signs[sign].state != "closed"]
 
     def _refuse_to_outwait(self, others: list[RankStatus]) -> None:
         run, now = self._consumer.run, time.monotonic()
