@@ -10,4 +10,4 @@ Open. It is a needless refusal, with a remedy.
 
 **Not tried.** The refusal guards against putting four times the rain. Its remedies work: a rate, or the label `time: mean`.
 
-**Test.** An expected failure in tests/known_issues/test_blends_and_shares.py.
+**Test.** An expected failure in tests/known_issues/test_histories_of_cdo.py.

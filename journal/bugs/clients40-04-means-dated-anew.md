@@ -20,5 +20,5 @@ tests/bindings/test_totals_and_means.py. Both were seen to fail without the fix.
 **Left open.** Such means are still snapshots if their input said `time: point`, or after `timselmean`. The label is what our own
 messages tell users to give true snapshots, and `timselmean` states no period to compare with the spacing. Asking in either case
 would stop right files, as [the first fix did](values41-03-snapshots-refused-as-means.md), so it was not built. The expected failure
-is in tests/known_issues/test_blends_and_shares.py. So is that of means that were
+is in tests/known_issues/test_histories_of_cdo.py. So is that of means that were
 [the second operand of `mul`](values43-03-cdo-history-with-a-mask.md).

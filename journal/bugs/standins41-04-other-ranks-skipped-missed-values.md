@@ -13,7 +13,7 @@
 its files still have a value there. A rewind, `--keep-mask`, or the put itself settles the note. Checking the rank's masked cells instead
 was rejected, since the mask may have widened for a later miss.
 
-**Cost.** A listing of the notes at each start. A job whose files no longer cover that time cannot check, and goes on
+**Cost.** A listing of the notes at each start. A job whose files no longer covered that time could not check, and at first went on
 ([standins42/01](standins42-01-later-files-skip-a-missed-put.md)).
 
 **Test.** tests/bindings/test_missed_records.py::test_other_ranks_do_not_skip_the_put. It was seen to fail without the fix.

@@ -16,4 +16,4 @@ nothing. Test: `test_nor_is_it_in_a_merge_of_means_alone`, which was seen to fai
 variables in the same order, and the same attributes, times, bounds and history. Only the values differed: 1 mm and 31 mm.
 The second is the usual way to prepare forcing, so it cannot be refused. Give the stand-in the files unmerged.
 
-**Test.** An expected failure in tests/known_issues/test_blends_and_shares.py.
+**Test.** An expected failure in tests/known_issues/test_histories_of_cdo.py.

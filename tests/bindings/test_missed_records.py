@@ -46,11 +46,11 @@ class Chain:
         (folder / "model.py").write_text(MODEL)
         (folder / "sampling.py").write_text(SMALL_SAMPLES)
 
-    def write(self, *days):
+    def write(self, *days, first=0):
         values = np.ones((32, 2, 4))
         values[:, 0] = np.nan
         values[list(days), 0, list(range(len(days)))] = 7
-        (self.path,) = saved([dataset(values, days=range(32))], self.folder)
+        (self.path,) = saved([dataset(values[first:], days=range(first, 32))], self.folder)
 
     def job(self, end, *options, ranks=1, stand_in="", grid=""):
         (self.folder / "run.toml").write_text(f"""
@@ -122,3 +122,24 @@ def test_other_ranks_do_not_skip_the_put(tmp_path, remedy):
     done = chain.job(8)
     assert not done.returncode, done.stderr
     assert ("read 2 7.0" in done.stdout) == (remedy == "rewind")
+
+
+@pytest.mark.parametrize("remedy", ["rewind", "--keep-mask", "a corrected file"])
+def test_nor_do_they_if_their_files_no_longer_cover_it(tmp_path, remedy):
+    chain = Chain(tmp_path, 2)
+    (tmp_path / "sampling.py").write_text(FAILING_LAST + SMALL_SAMPLES)
+    assert not chain.job(1, ranks=2).returncode
+    assert has_stopped(chain.job(5, ranks=2))
+    chain.write(first=3)
+    assert has_stopped(later := chain.job(6, "--redecompose"))
+    assert "do not cover that time" in later.stderr
+    if remedy == "rewind":
+        chain.write(2)
+        chain.rewind(1)
+    elif remedy == "a corrected file":
+        chain.write()
+    done = chain.job(6, stand_in=remedy if remedy == "--keep-mask" else "")
+    assert not done.returncode and ("read 2 7.0" in done.stdout) == (remedy == "rewind")
+    chain.write(first=6)
+    done = chain.job(8)
+    assert not done.returncode and "read 7 1.0" in done.stdout, done.stderr

@@ -3,10 +3,7 @@
 import numpy as np
 
 from gridlink.grids.files.missing import is_marked
-from tests.bindings.forced import saved
-from tests.bindings.netcdf_files import dataset
-from tests.bindings.test_missed_records import FAILING_LAST, Chain, has_stopped
-from tests.bindings.test_spreading_ice import SMALL_SAMPLES
+from tests.bindings.test_missed_records import Chain, has_stopped
 from tests.known_issues.verdict import open_bug, promised
 
 
@@ -27,18 +24,3 @@ def test_a_branch_from_before_a_missed_record_has_its_values(tmp_path):
     done = chain.job(4)
     assert has_stopped(done) or "read 2 7.0" in done.stdout, done.stderr
     promised(not done.returncode, done.stderr)
-
-
-@open_bug("standins42/01")
-def test_other_ranks_do_not_skip_a_missed_put_that_their_files_no_longer_cover(tmp_path):
-    """The first of two ranks has no unmasked cell, so the other's puts are whole without it."""
-    chain = Chain(tmp_path, 2)
-    (tmp_path / "sampling.py").write_text(FAILING_LAST + SMALL_SAMPLES)
-    stopped = chain.job(5, ranks=2)
-    assert has_stopped(stopped) and "read 2 1.0" in stopped.stdout, stopped.stderr
-    values = np.ones((29, 2, 4))
-    values[:, 0] = np.nan
-    (chain.path,) = saved([dataset(values, days=range(3, 32))], tmp_path)
-    done = chain.job(6, "--redecompose")
-    assert has_stopped(done) or "read 5 1.0" in done.stdout, done.stderr
-    promised(done.returncode or "read 2 7.0" in done.stdout, done.stdout + done.stderr)

@@ -60,6 +60,11 @@ Files = Mapping[str, Sequence[Path]]
 """By variable."""
 Narrow = Callable[[str, Floats, Floats], Ints | None]
 """From a rectilinear grid's name and edges to the only cells that need be put, or None."""
+_REMEDIES = (
+    "To go on without those values, add --keep-mask. To have them, go back before this put with "
+    "`gridlink rewind`: later jobs then read every record for the mask. Or begin a new run, and "
+    "name the grid in its run file with mask = false."
+)
 
 
 @dataclass(frozen=True)
@@ -248,10 +253,17 @@ class ForcingData:
         return output in self._outputs and cell in self.cells[self._outputs[output].grid]
 
     def refuse_skipping(self, output: str, t: int, cell: int) -> None:
-        """Of a put that counts as made without that cell, in case the files still have it."""
-        series, cells = self._series[output].items(), self.cells[self._outputs[output].grid]
-        covering = {n: one for n, one in series if not one.span or one.span[0] <= t <= one.span[1]}
-        fields = {name: one.at(t) for name, one in covering.items()}
+        """Of a put that counts as made without that cell, unless the files show it has no value."""
+        series, cells = self._series[output], self.cells[self._outputs[output].grid]
+        for one in series.values():
+            if one.span and not one.span[0] <= t <= one.span[1]:
+                raise ConfigError(
+                    f"at t={t}, an earlier job stopped at values in cells that were taken for "
+                    "masked, being missing in all the records that were sampled. These files of "
+                    f'"{one.variable}" do not cover that time, so if you have corrected its '
+                    f"record, give that file too. {_REMEDIES}"
+                )
+        fields = {name: one.at(t) for name, one in series.items()}
         _refuse_unforeseen(fields, cells == cell, cells, t)
 
 
@@ -405,10 +417,7 @@ def _refuse_unforeseen(fields: Mapping[str, Any], masked: Bools, cells: Ints, t:
         if (hidden := masked & ~values.mask).any():
             error = HiddenValues(
                 f'at t={t}, "{name}" has values in cells that were taken for masked, being missing '
-                "in all the records that were sampled. To go on without those values, add "
-                "--keep-mask. To have them, go back before this put with `gridlink rewind`: later "
-                "jobs then read every record for the mask. Or begin a new run, and name the grid "
-                "in its run file with mask = false."
+                f"in all the records that were sampled. {_REMEDIES}"
             )
             error.cell = int(cells[np.nonzero(hidden)[-1][0]])
             raise error
