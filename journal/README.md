@@ -204,6 +204,7 @@ describes today's system.
 | [spread-far-copies](paths/spread-far-copies.patch) | [The new step on separate machines](separate-machines.md) |
 | [step-mypyc](paths/step-mypyc.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [step-rounds](paths/step-rounds.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
+| [ties-and-seams-as-in-oasis](paths/ties-and-seams-as-in-oasis.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
 | [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |
 | [views-refused-by-a-search](paths/views-refused-by-a-search.patch) | [Arrays that share memory](bugs/clients1-13-out-arrays-share-memory.md) |
 | [widen-at-once-for-a-missed-record](paths/widen-at-once-for-a-missed-record.patch) | [A wider mask changed reads, dropped others, and spoilt a recording](bugs/parts8-02-what-a-wider-mask-disturbs.md) |

@@ -8,8 +8,6 @@ from gridlink import ConfigError, Grid
 from gridlink.config.spec import FieldSpec
 from gridlink.regrid.export import write_map
 from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.oasis.jobs import Boxes
-from tests.oasis.test_weights_of_odd_grids import regrid
 from tests.plan.exchange import Exchange
 from tests.plan.test_conserve import coupling, integral
 from tests.runs.stories import pair, put
@@ -17,7 +15,7 @@ from tests.runs.test_recording_is_faithful import tape
 from tests.runs.test_recording_of_own_corners import columns, first_frames
 from tests.runs.test_totals_of_0_4_0_through_cdo import resumed, total
 
-__all__ = ["regrid", "tape"]
+__all__ = ["tape"]
 
 
 @pytest.mark.parametrize("lack", ["no corners", "delivered in part"])
@@ -65,14 +63,3 @@ def test_a_replay_on_two_ranks_counts_a_repeated_column_once(story, tape, tmp_pa
 def test_a_total_of_0_4_0_is_kept_though_0_6_0_has_run_it(start_run, tmp_path):
     run = resumed(start_run, tmp_path, "totals_to_a_coast_0.6.0.tar.gz").up()
     promised(np.isclose(got := total(run, 2), 8), got)
-
-
-@open_bug("scripr-differs")
-def test_scripr_takes_an_edge_of_one_latitude_for_a_parallel(regrid):
-    """SCRIP's edges are straight in longitude and latitude, so the target is in the north cell."""
-    source, target = Boxes("from", (0, 40, 1), (0, 60, 2)), Boxes("to", (15, 25, 1), (30, 35, 1))
-    source.planes[2:6] += (source.planes[6:10] - 30) / 10
-    setting = "CONSERV LR SCALAR LATLON 1 FRACAREA FIRST"
-    (got,) = regrid(setting, source, target, np.array([0.0, 1]))
-    assert 0.5 < got < 1.001
-    promised(got > 0.999, got)
