@@ -4,9 +4,10 @@ A cell is all that lies north of its eastward edges, less all that lies north of
 So two cells' overlap is a signed sum, over pairs of their edges, of what lies north of both.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridlink.grids import boxes, edges
 from gridlink.grids.arrays import Floats, Ints, distinct, dot, spread, starts_of, sums
@@ -60,12 +61,12 @@ class Outlines:
             step -= 360 * np.rint(step / 360)
             is_polar = (abs(lat) == 90) | (abs(next_lat) == 90)
             step[is_polar | (abs(step) > 180 - edges.ROUND_OFF)] = 0
-        cell = np.arange(len(cells)).repeat(lon.shape[1]).reshape(lon.shape)
+        cell: Ints = np.arange(len(cells)).repeat(lon.shape[1]).reshape(lon.shape)
         # An outline that does not close goes back along the pole.
         is_open = abs(step.sum(axis=1)) > edges.ROUND_OFF
         pole = np.copysign(90, lat.sum(axis=1, keepdims=True)) + np.zeros_like(lat)
         back = (each[is_open] for each in (cell, lon + step, -step, pole, pole))
-        joined = [*map(np.append, (cell, lon, step, lat, next_lat), back)]
+        joined: list[NDArray[Any]] = [*map(np.append, (cell, lon, step, lat, next_lat), back)]
         kept = np.flatnonzero(joined[2])
         kept = kept[np.argsort(joined[0][kept], kind="stable")]
         cell, lon, step, lat, next_lat = (each[kept] for each in joined)
