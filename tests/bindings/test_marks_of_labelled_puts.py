@@ -124,3 +124,33 @@ def test_a_mark_beyond_32_bits_hides_no_zero_or_infinity(first_values, tmp_path)
 def test_nor_in_a_file():
     marked = is_marked(np.array([0, 1e-99, 1]), {"missing_value": 1e-99}.get)
     assert marked.tolist() == [False, True, False]
+
+
+LARGE = [99999999, -99999999, -999999999, 2**31 - 1, 1 - 2**31, 100000000, 123456789, 2**24 + 1]
+BESIDE = [(100000001, 1e8), (99999998, 99999999), (2 - 2**31, 1 - 2**31), (123456700, 123456789)]
+"""A true value, and a mark that it is close to."""
+
+
+@pytest.mark.parametrize("kind", [np.int32, np.int64, f8])
+def test_a_mark_in_32_bit_floats_finds_the_integer_that_it_was_rounded_from(
+    first_values, tmp_path, kind
+):
+    cases = [*zip(LARGE, LARGE, strict=True), *BESIDE]
+    cases = [(kind(value), f4(mark)) for value, mark in cases]
+    fields = [with_first(value, missing_value=mark) for value, mark in cases]
+    fields += [opened(tmp_path, value, missing_value=mark) for value, mark in cases]
+    assert first_values(fields) == ([None] * len(LARGE) + [value for value, _ in BESIDE]) * 2
+    marked = [is_marked(np.array([value]), {"missing_value": mark}.get) for value, mark in cases]
+    assert [each.any() for each in marked] == [True] * len(LARGE) + [False] * len(BESIDE)
+
+
+def test_so_it_does_in_a_packed_array(first_values, tmp_path):
+    packing = {"missing_value": f4(99999999), "scale_factor": 0.5}
+    fields = [opened(tmp_path, np.int32(value), **packing) for value in (99999999, 99999998)]
+    assert first_values(fields) == [None, 99999998 / 2]
+
+
+def test_unless_another_attribute_has_that_integer():
+    marks = {"_FillValue": np.int32(-(2**31)), "missing_value": f4(-(2**31))}
+    stored = np.array([-(2**31), 1 - 2**31], np.int32)
+    assert is_marked(stored, marks.get).tolist() == [True, False]

@@ -143,3 +143,24 @@ def test_nor_do_they_if_their_files_no_longer_cover_it(tmp_path, remedy):
     chain.write(first=6)
     done = chain.job(8)
     assert not done.returncode and "read 7 1.0" in done.stdout, done.stderr
+
+
+def test_a_branch_from_before_the_put_has_its_values(tmp_path):
+    chain = Chain(tmp_path, 2)
+    assert not chain.job(1).returncode
+    assert has_stopped(chain.job(4))
+    chain.gridlink("branch", "twig", "--to", "1d").check_returncode()
+    assert has_stopped(chain.job(4))
+    chain.run = "twig"
+    done = chain.job(4)
+    assert not done.returncode and "read 2 7.0" in done.stdout, done.stderr
+
+
+def test_a_branch_from_after_it_does_not_skip_it(tmp_path):
+    chain = Chain(tmp_path, 2)
+    (tmp_path / "sampling.py").write_text(FAILING_LAST + SMALL_SAMPLES)
+    assert has_stopped(chain.job(5, ranks=2))
+    chain.gridlink("branch", "twig").check_returncode()
+    chain.run = "twig"
+    assert has_stopped(chain.job(6, "--redecompose"))
+    assert not chain.job(6, stand_in="--keep-mask").returncode

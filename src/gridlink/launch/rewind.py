@@ -16,6 +16,7 @@ from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder, write_whole
+from gridlink.wire import widening
 from gridlink.wire.folder import FORMAT, WITH_CHANGEOVERS, RunFolder
 
 _WITHOUT_PROCESS = ("absent", "closed", "lost")
@@ -112,6 +113,7 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
             map_digests.copy(source.folder, draft)
             for note in parent.path.glob("*.origin"):  # A stand-in's time 0.
                 write_whole(draft.path / note.name, note.read_bytes(), 0o666)
+            widening.copy_misses(parent.path, draft.path)
             draft.stopped_file.touch()
             draft.path.rename(place)
             sync_folder(place.parent)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec import Struct, json
 
-from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.own_files import ONLY_OWNER_WRITES
 
 WIDENED, REMASKED = "widened", "remasked"
@@ -40,6 +40,14 @@ def note_miss(notes: Path, history: int, cut: int, miss: Miss) -> None:
 
 def noted_misses(notes: Path) -> list[Path]:
     return sorted(notes.glob("[0-9]*.*"))
+
+
+def copy_misses(folder: Path, branch: Path) -> None:
+    """A branch has its parent's rewinds and then its own cut, so the notes hold there too."""
+    for notes in folder.glob(missed(Path(), "*").name):
+        for note in noted_misses(notes):
+            make_folder(branch / notes.name)
+            write_whole(branch / notes.name / note.name, note.read_bytes(), 0o666)
 
 
 def is_rewound(note: Path, rewinds: Sequence[int]) -> bool:

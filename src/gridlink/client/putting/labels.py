@@ -23,7 +23,7 @@ from gridlink.config.units import same_units
 from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
 from gridlink.grids.labelled import Arranger
-from gridlink.grids.marks import as_numbers, in_either_precision
+from gridlink.grids.marks import as_numbers, in_either_precision, rounded_from
 from gridlink.plan.registration import Registration
 
 if TYPE_CHECKING:
@@ -203,7 +203,10 @@ def _decoded(array: "xarray.DataArray", encoding: Mapping[Any, Any]) -> "xarray.
         return array
     texts = {key: _numbers(key, v) for key in _MARKS if isinstance(v := array.attrs.get(key), str)}
     array = array.assign_attrs({key: marks for key, marks in texts.items() if marks.size})
-    return _by_xarray(array.variable)
+    decoded = _by_xarray(array.variable)
+    if not (rounded := rounded_from(*map(array.attrs.get, _MARKS))).size:
+        return decoded
+    return decoded.copy(data=np.where(np.isin(array.values, rounded), np.nan, decoded.values))
 
 
 def _by_xarray(stored: Any) -> "xarray.DataArray":
@@ -220,7 +223,7 @@ def _without_marks(array: "xarray.DataArray", encoding: Mapping[Any, Any]) -> "x
             "has a scale_factor or an add_offset, but holds floats that may be unpacked already. "
             "If they are, remove those attributes, and if not, apply xarray.decode_cf."
         )
-    marks = _marks(array.attrs)
+    marks = _marks_meant(array.attrs)
     if marks.size:
         marks = in_either_precision(marks, array.dtype)
     marks = np.append(marks, _left_by_decoding(encoding, array.dtype))
@@ -234,7 +237,7 @@ def _left_by_decoding(encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> NDAr
 
     One that it did find is not among them: a value that equals it was set since.
     """
-    if not (marks := _marks(encoding)).size:
+    if not (marks := _marks_meant(encoding)).size:
         return marks
     is_packed = _is_packed(encoding)
     stored = np.dtype(encoding.get("dtype", dtype))
@@ -256,6 +259,10 @@ def _left_by_decoding(encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> NDAr
 def _marks(labels: Mapping[Any, Any]) -> Floats:
     marks: Floats = np.concatenate([_numbers(key, labels.get(key)) for key in _MARKS])
     return marks.compress(~np.isnan(marks))
+
+
+def _marks_meant(labels: Mapping[Any, Any]) -> Floats:
+    return np.append(_marks(labels), rounded_from(*map(labels.get, _MARKS)))
 
 
 def _numbers(key: str, mark: Any) -> Floats:

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats
-from gridlink.grids.marks import as_numbers, in_either_precision
+from gridlink.grids.marks import as_numbers, in_either_precision, rounded_from
 from gridlink.grids.readings import replaceable
 
 Attribute = Callable[[str], Any]
@@ -36,7 +36,8 @@ def is_marked(stored: NDArray[Any], attribute: Attribute) -> Bools:
     fill = attribute("_FillValue")
     if fill is None and stored.itemsize > 1:
         fill = netCDF4.default_fillvals[stored.dtype.str[1:]]
-    marks = _like(stored, np.append(as_numbers(fill), as_numbers(attribute("missing_value"))))
+    stated = fill, attribute("missing_value")
+    marks = _like(stored, np.concatenate([*map(as_numbers, stated), rounded_from(*stated)]))
     if stored.dtype.kind == "f":
         marks = in_either_precision(marks, stored.dtype)
     low, high = stored.min(), stored.max()
