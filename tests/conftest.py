@@ -8,6 +8,8 @@ from hypothesis.internal.conjecture import providers
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 os.environ["GRIDLINK_DISPOSABLE"] = "1"  # Small disks are made of tmpfs, and /tmp may be one.
+# Or each `mpirun` calls ten X displays, and waits for ever for any other program at such a port.
+os.environ["HWLOC_COMPONENTS"] = "-gl"
 # A script that starts pytest with & has it ignore SIGINT, and the tests' children would too.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 pytest.register_assert_rewrite("tests.harness", "tests.runs.mishaps", "tests.runs.stories")
@@ -17,8 +19,19 @@ settings.load_profile("ci")
 providers._get_local_constants = providers.Constants
 
 
+@pytest.fixture
+def _no_link_is_left():
+    """Its thread would call dead brokers for ever, and hang an `mpirun` that has a port of one."""
+    from tests.harness import open_links
+
+    earlier = open_links()
+    yield
+    for link in open_links() - earlier:
+        link.abort()
+
+
 @pytest.fixture(autouse=True)
-def _outside_any_run(monkeypatch):
+def _outside_any_run(_no_link_is_left, monkeypatch):
     """Tests behave the same inside a batch job or a shell that has joined a run."""
     from gridlink.wire.folder import OTHER_JOBS
 

@@ -56,15 +56,50 @@ def results(ranks, timeout=PATIENCE):
     return [rank.result(timeout) for rank in ranks]
 
 
+def open_links():
+    """Those of this process that have true sockets, however they were made."""
+    from gridlink.client.link import _links
+    from gridlink.client.net.poller import Poller
+
+    return {link for link in _links if type(link._poller) is Poller and not link._ended}
+
+
 def gridlink_command(*arguments):
     return [sys.executable, "-m", "gridlink", *map(str, arguments)]
 
 
 def cli(*arguments, **options):
     """Run the `gridlink` command to its end."""
-    return subprocess.run(
-        gridlink_command(*arguments), capture_output=True, text=True, timeout=PATIENCE, **options
-    )
+    command = gridlink_command(*arguments)
+    try:
+        return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE, **options)
+    except subprocess.TimeoutExpired as hang:
+        hang.add_note(f"Its output: {hang.stdout!r}\nIts errors: {hang.stderr!r}")
+        raise
+
+
+def family_of(pid):
+    """A process and its descendants: where each thread sleeps, and who is at each connection."""
+    lines = []
+    with suppress(psutil.Error):
+        family = [root := psutil.Process(pid), *root.children(recursive=True)]
+        sockets = [each for each in psutil.net_connections("tcp") if each.raddr and each.pid]
+        owners = {(each.laddr, each.raddr): each.pid for each in sockets}
+        for process in family:
+            with suppress(psutil.Error, OSError):
+                lines.append(f"{_name(process.pid)}: {process.status()}, child of {process.ppid()}")
+                threads = Path(f"/proc/{process.pid}/task").glob("*/wchan")
+                lines.append(f"    waits in {' '.join(map(Path.read_text, threads))}")
+                for (here, there), owner in owners.items():
+                    if owner == process.pid and (other := owners.get((there, here))):
+                        lines.append(f"    port {here.port} is connected to {_name(other)}")
+    return "\n".join(lines)
+
+
+def _name(pid):
+    with suppress(psutil.Error):
+        return f"{pid} {' '.join(psutil.Process(pid).cmdline())[:200]!r}"
+    return str(pid)
 
 
 class Process:
@@ -95,7 +130,11 @@ class Process:
 
     def wait(self, timeout=PATIENCE):
         """Its exit status."""
-        return self.popen.wait(timeout)
+        try:
+            return self.popen.wait(timeout)
+        except subprocess.TimeoutExpired as hang:
+            hang.add_note(f"{family_of(self.pid)}\nIts output:\n{self.output[-4000:]}")
+            raise
 
     def result(self, timeout=PATIENCE):
         """What a function returned, or a program's output. Raises what the function raised."""
