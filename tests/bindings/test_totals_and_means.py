@@ -45,6 +45,12 @@ TOTALS = [
     monthly("time: mean", history="Mon: cdo -s selname,x b.nc c.nc\nMon: cdo monsum a.nc b.nc"),
     monthly("time: point", history="Mon: cdo ymonmean -monsum a.nc b.nc"),
     monthly("time: mean", history="Mon: cdo ifthen mask.nc -monsum a.nc b.nc"),
+    monthly("time: mean", history="Mon: cdo ifthen -gtc,0 -topo -monsum a.nc b.nc"),
+    monthly("time: mean", history="Mon: cdo ifthen [ -gtc,0 m.nc ] -monsum a.nc b.nc"),
+    monthly("time: mean", history="Mon: cdo mul -gtc,0 -timmean m.nc -monsum a.nc b.nc"),
+    monthly("time: mean", history="Mon: cdo mul -gec,1 b.nc b.nc c.nc\nMon: cdo monsum a.nc b.nc"),
+    monthly("time: mean", history="Mon: cdo monsum -gtc,1 a.nc b.nc"),
+    monthly("time: sum", history="Mon: cdo ifthen -gtc,0 -timmean m.nc a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo muldpm -monmean a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo mulc,30 -monmean a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo mulc,30.4 -monmean a.nc b.nc"),
@@ -67,6 +73,22 @@ def test_each_total_is_put_whole(files, tmp_path):
 def test_or_it_is_refused(files, every, tmp_path):
     with pytest.raises(ConfigError, match="is a sum over 31d"):
         opened(files, tmp_path, rain(every), between="hold")
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "ifthen -gtc,0 -timsum ice.nc",
+        "ifnotthen -monsum ice.nc",
+        "ifthenelse -timsum ice.nc s.nc",
+        "mul -gtc,0 -timsum ice.nc",
+        "mul s.nc -gt ice.nc -monsum",
+        "mul m.nc a.nc b.nc\nMon: cdo gtc,0 -timsum",
+    ],
+)
+def test_a_sum_that_went_into_a_mask_makes_no_total(command, tmp_path):
+    files = monthly("time: mean", history=f"Mon: cdo {command} a.nc b.nc")
+    assert put(opened(files, tmp_path, rain("1d")), [30.25]) == [1.5]
 
 
 def test_what_accumulates_in_grib_is_a_total(tmp_path):

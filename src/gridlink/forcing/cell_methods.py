@@ -21,7 +21,9 @@ _OR_NEW_TIMES = re.compile(_BY_CDO.pattern.replace("merge", "int(?:n?time|year)"
 _PATH = re.compile(r" (?!-)[^\s,]*(\.[A-Za-z]|/)|(?<=add|sub|mul|div) (?=\w)")
 """A word with an extension or a slash, or else the first operand of arithmetic."""
 _FILE = re.compile(r"(?<= )[^-\s]\S*")
-_MASKING = re.compile(r"-?if(not)?then")
+_MASKING = re.compile(r"-?if(notthen|then(else)?)")
+_COMPARING = re.compile(r"-?([gl][te]|eq|ne)(c,.*)?")
+_OF_NONE = re.compile(r"-(topo|temp|mask|const|random|for|seq|stdatm)(,.*)?")
 _OF_TWO = re.compile(r"-(add|sub|mul|div|min|max|[gl][te]|eq|ne|if(not)?then)")
 _DROPS_VARIABLES = re.compile(r"\b((sel|del|split)(name|var|code|param)|select|delete|expr|ncks)")
 _DIVISION = re.compile(r"[ -]div(?:dp[my]|c,(\d+)(?:\.0*)?) ")
@@ -63,7 +65,7 @@ def after_cdo(file: File, variable: str, method: str, stamps: Ints, bounds: Ints
     if last == "sum":
         is_summed = method == last or _was_summed(file, variable, method, is_merged)
         return last if is_summed else method
-    is_beside = is_merged and re.search(r"merge .* -\w+sum[ ,]", file.text(None, "history"))
+    is_beside = is_merged and re.search(r"merge .* -\w+sum[ ,]", _history(file))
     if is_beside and method != "sum" and not _has_the_history(file, variable, is_merged):
         _refuse_amount(file, variable)
     is_amid = (4 * abs(stamps - bounds.mean(axis=1)) <= np.ptp(bounds, axis=1)).all()
@@ -76,9 +78,7 @@ def periods_by_cdo(file: File, stamps: Ints, of_all_files: Callable[[], Ints]) -
     CDO writes no bounds if it has dated them anew in the same command, as in `setday,1 -monmean`.
     Another operand's statistic shows nothing, nor does a mask's.
     """
-    found = (
-        step for line in _commands(file) for step in _own_steps(_unmasked(line), 0, _OR_NEW_TIMES)
-    )
+    found = (step for line in _commands(file) for step in _own_steps(line, 0, _OR_NEW_TIMES))
     if not (last := next(found, None)) or last[1] or last[2] not in _HOURS:
         return None
     if not len(steps := np.diff(np.unique(stamps if len(stamps) > 1 else of_all_files()))):
@@ -99,7 +99,7 @@ def unbounded_after_cdo(file: File, variable: str, method: str, periods: Ints) -
 
 def _is_divided_since(file: File) -> bool:
     """Whether a division by a count has followed the history's last sum."""
-    later = re.split(r"sum[ ,]", file.text(None, "history"))[0]
+    later = re.split(r"sum[ ,]", _history(file))[0]
     return any(not count or _is_a_count(float(count)) for count in _DIVISION.findall(later))
 
 
@@ -199,22 +199,39 @@ def _is_a_count(factor: float) -> bool:
     return factor > 1 and factor.is_integer() and str(int(factor)).rstrip("0") != "1"
 
 
+def _history(file: File) -> str:
+    """The newest line comes first. What went into a mask is left out."""
+    lines = file.text(None, "history").splitlines()
+    return "\n".join(_unmasked(line) if "cdo " in line else line for line in lines)
+
+
 def _commands(file: File) -> list[str]:
-    """The newest comes first."""
-    return [line for line in file.text(None, "history").splitlines() if "cdo " in line]
+    return [line for line in _history(file).splitlines() if "cdo " in line]
 
 
 def _unmasked(line: str) -> str:
-    """Without each `ifthen` and its first operand."""
+    """Without each `ifthen` and its first operand, and with a file in each comparison's place."""
     words, files = [], 0
     for word in line.split():
         if files:
-            files += bool(_OF_TWO.fullmatch(word)) - (not word.startswith("-"))
+            files += _operands(word) - 1
         elif _MASKING.fullmatch(word):
             files = 1
+        elif found := _COMPARING.fullmatch(word):
+            files = 1 if found[2] else 2
+            words.append("mask.nc")
         else:
             words.append(word)
     return " ".join(words) + " "
+
+
+def _operands(word: str) -> int:
+    """How many this word of a command takes. A bracket leaves the count as it is."""
+    if word in ("[", "]"):
+        return 1
+    if not word.startswith("-") or _OF_NONE.fullmatch(word):
+        return 0
+    return 3 if word == "-ifthenelse" else 2 if _OF_TWO.fullmatch(word) else 1
 
 
 def _own_steps(line: str, width: int, kind: re.Pattern[str] = _BY_CDO) -> list[re.Match[str]]:
