@@ -3,7 +3,10 @@
 -- needs the next put too. Reads are numbered, and gets have times. A crash leaves near's cursor, or
 -- the disks', which stands for the other holder's in a shard that is not synced.
 
-type Flaw: enum { none, position_unawaited, put_before_position, past_by_puts, release_by_ask };
+type Flaw: enum {
+  none, position_unawaited, put_before_position, past_by_puts, release_by_ask, credit_by_reads,
+  cut_before_position
+};
 
 const FLAW: none; STEPS: 9; PERIOD: 3; CUT: 4; DEPTH: 4; SYNCED: true;
 
@@ -31,6 +34,12 @@ function is_placed(): boolean; begin return !awaits(POSITION) | FLAW = position_
 
 function is_past(c: Cursor): boolean; begin
   return c.unread > last_needed(CUT - 1) + 1 | (c.position > CUT & FLAW != past_by_puts);
+end;
+
+-- The first read for which the producer waits.
+function credit(c: Cursor): Time; begin
+  if c.position = 0 | FLAW = credit_by_reads then return c.unread; end;
+  return most(c.unread, last_needed(c.position - 1) + 1);
 end;
 
 procedure send(kind: Kind; time: Time); begin
@@ -64,7 +73,9 @@ rule "a get makes a read"
 rule "a get returns" may_get() & told & next > last_needed(clock) & is_placed() ==>
 begin clock := clock + 1; told := PERIOD = 1; end;
 
-rule "the cut is complete" !crashed & clock = CUT & log[0].kind = EMPTY ==> begin has_cut := true; end;
+rule "the cut is complete"
+  !crashed & clock = CUT & log[0].kind = EMPTY & (told | FLAW = cut_before_position)
+==> begin has_cut := true; end;
 
 rule "near applies an entry" !crashed ==> begin
   for i: 0..DEPTH do
@@ -90,8 +101,14 @@ ruleset from_near: boolean do
     assert PERIOD = 1 | c.position + 1 >= clock "next_time repeats more than one read";
     assert !has_cut | is_past(c) | floor <= CUT / PERIOD "what a restart at the cut needs is kept";
     assert has_cut | !is_past(c) "a model that stopped at the cut is refused";
+    if has_cut then                  -- The run goes back.
+      c.unread := CUT / PERIOD; if c.position > CUT then c.position := CUT; end;
+      assert credit(c) = last_needed(CUT - 1) + 1 "a rewind leaves the room that there was at the cut";
+    end;
     crashed := true;
   end;
 end;
 
 rule "the story is over" crashed ==> begin told := !told; end;
+
+invariant "credit is for reads that were made" credit(near) <= next;

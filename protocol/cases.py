@@ -289,6 +289,8 @@ CASES = [
     flaw("between", "put_before_position", RELEASED, "CUT=5 SYNCED=false"),
     flaw("between", "past_by_puts", RELEASED),
     flaw("between", "release_by_ask", RELEASED, "PERIOD=1"),
+    flaw("between", "credit_by_reads", "leaves the room"),
+    flaw("between", "cut_before_position", "leaves the room"),
     # Rule 28
     Case("ahead", "ahead", "BY_ITSELF=true"),
     Case("ahead", "ahead_by_command", "BY_ITSELF=false"),

@@ -12,4 +12,6 @@ The referee went by the time of the get, and not by that of its put.
 
 **Fix.** For a reader without checkpoints whose fields all hold, the referee goes by the put. Every other reader is judged as before.
 
+**Cost.** None: only the simulator's referee changed.
+
 **Test.** That seed, in tests/simulator/test_between.py.

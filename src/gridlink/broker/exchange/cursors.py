@@ -19,7 +19,7 @@ from gridlink.broker.planning.plan_loader import Loaded
 from gridlink.broker.sessions import RankSession
 from gridlink.broker.state.cursor import Cursor
 from gridlink.broker.state.rank_state import RankState
-from gridlink.config.coupling import Coupling
+from gridlink.config.coupling import BetweenCoupling, Coupling, as_got
 from gridlink.plan.succession import needs_in, needs_of_all
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
@@ -51,6 +51,7 @@ class Watch:
 class CursorReporter:
     def __init__(self, epoch: ShardEpoch, coupling: Coupling) -> None:
         self._epoch, self._coupling = epoch, coupling
+        self._between = gets if isinstance(gets := as_got(coupling), BetweenCoupling) else None
         inputs = (c.name for c in epoch.state.couplings.values() if c.consumer == coupling.consumer)
         self.word = read_word(inputs, coupling.name)
         self._origin = epoch.shard, epoch.number, coupling.key
@@ -233,6 +234,9 @@ class CursorReporter:
         A cursor that a power cut set back moves only with the input's next get. Until then it is
         taken to be where the rank's other calls are, or a put held for it could starve them. But
         it is no further on than the rank may begin, and no read was made whose puts were not.
+
+        After a rewind, a reader between puts takes again the reads that it held at the cut. Its
+        producers do not wait for that, or they would have less room than they had then.
         """
         coupling, word, unread = self._coupling, self.word, {}
         self.final, self.some_returning = True, False
@@ -252,6 +256,8 @@ class CursorReporter:
             if cursor.reach == m.ANY and member.time is not None:
                 most = min(max(cursor.known_start(), self._restart()), self._first_unmade(rank))
                 known = max(known, min(coupling.round_up(member.time), most))
+            if (gets := self._between) and cursor.early > gets.first:
+                known = max(known, gets.unserved_at(cursor.early))
             if rank not in self.watched or (self._is_synced and not made) or cursor.reach == m.ANY:
                 self.final = False
             unread[rank] = known
