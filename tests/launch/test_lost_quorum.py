@@ -9,6 +9,7 @@ import pytest
 
 import gridlink
 from gridlink.client import admin
+from gridlink.cluster.store.embedded_etcd.process import REFUSAL
 from gridlink.launch.local import is_alive
 from gridlink.launch.strays import send
 from gridlink.wire.folder import RunFolder
@@ -106,6 +107,30 @@ def test_the_one_seed_with_a_disk_recovers_the_run(seeded, restarted):
     seeded.await_votes(3)
     seeded.kill(2, emptied=True)
     seeded.start(2)
+    nothing_saved_is_lost(seeded)
+
+
+_STARTS_LATE = """
+import os, time
+from gridlink.cluster.store.embedded_etcd.proxy import TlsProxy
+
+def start(self, listen, real=TlsProxy.start):
+    while not os.path.exists(os.environ["GATE"]):
+        time.sleep(0.05)
+    real(self, listen)
+
+TlsProxy.start = start
+"""
+
+
+def test_recover_waits_for_a_seed_whose_member_is_still_starting(seeded, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(_STARTS_LATE)
+    seeded.kill(0, 1, emptied=True)
+    seeded.start(0, 1, env={"PYTHONPATH": str(tmp_path), "GATE": str(gate := tmp_path / "gate")})
+    recovery = seeded.run.start(gridlink_command("recover", "--dir", seeded.folder(2), "--go-back"))
+    wait_until((seeded.folder(2) / "data/m2/etcd" / REFUSAL).exists)
+    gate.touch()
+    recovery.result()
     nothing_saved_is_lost(seeded)
 
 

@@ -9,6 +9,7 @@ from gridlink.client import admin
 from gridlink.client.net.caller import calling
 from gridlink.cluster.metadata import COMMON
 from gridlink.cluster.recovery import lost_seats
+from gridlink.cluster.store.embedded_etcd.bootstrap import SILENT
 from gridlink.cluster.store.embedded_etcd.process import FOUNDING, REFUSAL, ask_to_found
 from gridlink.errors import ConfigError, GridlinkError, PeerStalled, Timeout
 from gridlink.launch import locks
@@ -35,10 +36,12 @@ def recover(folder: RunFolder, go_back: bool = False) -> None:
     if not (names := locks.running(folder)):
         raise ConfigError(f"No broker is running in {folder.path}. {_HOW}")
     has_new_voters = _give_back_seats(folder, names)
-    refusals, give_up = [], time.monotonic() + _START * has_new_voters
+    refusals, give_up = [], time.monotonic() + _START
     for disk in map(folder.data_dir, names):
         if (disk / "etcd/disk/member").exists() and "" not in refusals:
             while (refusal := _go_on_from(folder, disk / "etcd")) and time.monotonic() < give_up:
+                if not (has_new_voters or SILENT in refusal):  # A member starts after its broker.
+                    break
                 time.sleep(0.2)
             if not refusal or (_run_of(disk) and "quorum" not in refusal):
                 refusals.append(refusal)

@@ -14,6 +14,7 @@ from gridlink.wire.status import SEEDS as SEEDS
 
 PATIENCE = 10.0
 """Seconds that two seeds with disks wait for the third, or for a quorum without one of them."""
+SILENT = "does not answer"
 
 
 class Mark(Struct, frozen=True):
@@ -125,7 +126,7 @@ def decide(me: Answer, others: Sequence[Answer], waited: float) -> Move:
 def why_not_found(me: Answer, others: Sequence[Answer], seeds: Sequence[str]) -> str:
     """Why this seed's disk is not the one to go on from. An absent seed's may be newer."""
     if absent := set(range(SEEDS)) - {seed.index for seed in (me, *others)}:
-        return f"the seed {seeds[min(absent)]} does not answer. Start it, if need be with no disk"
+        return f"the seed {seeds[min(absent)]} {SILENT}. Start it, if need be with no disk"
     best = min((me, *others), key=_age)
     if best.mark is None:
         return "no seed has the coordinator's records"
