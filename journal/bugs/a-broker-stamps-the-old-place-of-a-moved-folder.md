@@ -1,11 +1,19 @@
-# A broker stamps its disk in the old place of a folder that has just moved (open)
+# A broker stamped its disk in the old place of a folder that had just moved
 
 **Found by** a run of the archive's tests under load, in which `test_a_run_folder_that_is_moved_is_not_made_anew_for_the_archive` failed once.
 
-**How it shows.** A live run's folder is renamed. `data/b0/stamp.json`, and nothing else, then appears in its old place. The brokers leave as they should.
+**How it showed.** A live run's folder was renamed. `data/b0/stamp.json`, and nothing else, then appeared in its old place.
 
-**Cause, by what was left.** Writing the stamp makes any folders that are missing. Why b0 wrote it just then is not known.
+**Cause.** A broker looks at its stamp now and then. The folder moved after it had seen that its disk was there, and before it read the stamp. So the
+disk seemed to have none, and writing one made any folders that were missing.
 
-**Not tried.** It was found after the last change of the source.
+**Fix.** It reads first. And no look can rule out a move just after it, so those who write in a live run's folder never make that folder: `make_folder`
+and `secure_folder` stop at `within`.
 
-**Test.** None that shows it each time. That test passed six runs of six afterwards.
+**The same mistake elsewhere.** A broker that was starting made `locks/`, and an etcd that was started again made its own folder. Neither looked first. Logs, notes
+of lives and of Slurm's nodes, and an archive's passes, signs and spare totals had a short window. One is left: a recorded rank makes its recording's
+folder as it joins, just after it has read the run's token.
+
+**Cost.** None, but one more sync when etcd is started.
+
+**Test.** tests/launch/test_moved_folders_are_not_made_anew.py. All nine cases were seen to fail without the fix.

@@ -64,6 +64,11 @@ class RunHandle:
         return self._folder.path
 
     @property
+    def given_path(self) -> Path:
+        """What `path` is until a held folder is moved."""
+        return self._folder.given_path
+
+    @property
     def exists(self) -> bool:
         """Whether a run has ever been started in the folder."""
         return self._folder.manifest_file.exists()

@@ -19,12 +19,12 @@ _MOST_DENIALS = 3
 
 
 def fence_for(link: Link, folder: Path, passes: str) -> Fence:
-    run, age = "replay", (0, 0)
+    run, age, home = "replay", (0, 0), None
     if link.run_id:
-        run = link.run_id + link.folder.manifest().crossing
+        run, home = link.run_id + link.folder.manifest().crossing, link.folder.given_path
         age = link._session.generation, link._session.life
     life = Life(run, link.component, link.rank, link.spec.ranks, len(link.rewinds), *age)
-    return Fence(folder, passes, life, partial(_confirm, link))
+    return Fence(folder, passes, life, partial(_confirm, link), home)
 
 
 def learn_starts(link: Link, timeout: float | None = None) -> Course | None:

@@ -106,7 +106,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
         # The coordinator would refuse it too, but by then a seed's etcd has run on the disk.
         if found and last.exists() and found.identity.run not in ("", last.read_text()):
             raise stamp.refusal(disk, f"belongs to another run than {last} names")
-        secure_folder(disk, PRIVATE, ())
+        secure_folder(disk, PRIVATE, (), within=disk.parents[1])
         if found is None:
             sync_folder(folder.path)
             with suppress(OSError):  # A full disk is stamped when it has room, before any shard.

@@ -116,7 +116,7 @@ def linger(folder: RunFolder) -> Callable[[], bool]:
 def claim(folder: RunFolder, broker: str) -> Iterator[None]:
     """Be this broker. The file is left empty only by an orderly end."""
     path = _file(folder, broker)
-    path.parent.mkdir(ONLY_OWNER_WRITES, parents=True, exist_ok=True)
+    path.parent.mkdir(ONLY_OWNER_WRITES, exist_ok=True)
     with open(path, "ab", buffering=0, opener=_private) as file:
         try:
             _lock(file, fcntl.F_SETLK)

@@ -38,10 +38,16 @@ def sync_folder(path: Path) -> None:
         os.close(descriptor)
 
 
-def make_folder(path: Path, mode: int = 0o777) -> None:
-    """Make a folder and its parents durably."""
-    if not path.parent.exists():
-        make_folder(path.parent, mode)
+def lacks_parent(path: Path, within: Path | None) -> bool:
+    """Whether that is to be made first. A run's folder may be moved at any moment, even after a
+    look, so those who write `within` it never make it."""
+    return not (path.parent.exists() or (within and path.parent.resolve() == within.resolve()))
+
+
+def make_folder(path: Path, mode: int = 0o777, within: Path | None = None) -> None:
+    """Make a folder and its parents durably, but not `within`."""
+    if lacks_parent(path, within):
+        make_folder(path.parent, mode, within)
     with suppress(FileExistsError):  # `exist_ok` looks again, when it may have gone.
         path.mkdir(mode)
     sync_folder(path.parent)

@@ -56,8 +56,16 @@ class _FencedPath(StrictPath):
 
 
 class Fence:
-    def __init__(self, folder: Path, passes: str, life: Life, confirm: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        passes: str,
+        life: Life,
+        confirm: Callable[[], None],
+        run_folder: Path | None = None,
+    ) -> None:
         """`passes` is a path within the folder. `confirm` raises if this life has been replaced."""
+        self._run_folder = run_folder and run_folder.resolve()
         self._life, self.confirm, self._has_opened = life, confirm, False
         name = ".".join([*map(str, life), os.urandom(4).hex()]) + _PASS
         self._pass = StrictPath(folder, passes, name)
@@ -76,7 +84,7 @@ class Fence:
         It is confirmed after the look, so no pass that is removed can be a later life's.
         """
         try:
-            make_folder(self._pass)
+            make_folder(self._pass, within=self._run_folder)
             (self._pass / "kept").touch()  # Those who tidy an archive remove empty folders.
             rivals = dict(self._rivals())
             if any(self._has_opened or not self._life.follows(each) for each in rivals.values()):

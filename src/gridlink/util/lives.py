@@ -32,7 +32,7 @@ def begin_life(folder: Path, place: str) -> str:
     """Gives its name, which is empty if it may not write to the folder."""
     if place and os.access(folder, os.W_OK):
         with suppress(PermissionError):
-            make_folder(notes := folder / "lives" / place, ONLY_OWNER_WRITES)
+            make_folder(notes := folder / "lives" / place, ONLY_OWNER_WRITES, within=folder)
             name = "_".join([*_starts(folder)[-1:], os.urandom(8).hex()])
             (notes / name).touch()
             sync_folder(notes)
@@ -45,7 +45,7 @@ def note_starts(folder: Path, starts: Sequence[str]) -> None:
     noted = _starts(folder)
     if noted[-len(starts) :] != [*starts]:
         with suppress(PermissionError):
-            make_folder(folder / "lives", ONLY_OWNER_WRITES)
+            make_folder(folder / "lives", ONLY_OWNER_WRITES, within=folder)
             names = [*(each for each in noted if each not in starts), *starts]
             write_whole(folder / "lives" / "starts", "\n".join(names).encode(), 0o644)
 

@@ -59,7 +59,7 @@ def log_as_broker(file: Path | None = None) -> None:
     """Send this process's log to its standard error, with times, and to the end of a file."""
     handlers: list[logging.Handler] = [logging.StreamHandler()]
     if file:
-        file.parent.mkdir(ONLY_OWNER_WRITES, parents=True, exist_ok=True)
+        file.parent.mkdir(ONLY_OWNER_WRITES, exist_ok=True)
         handlers.append(_LogFile(file))
     line = "%(asctime)s %(levelname)s %(name)s: %(message)s"
     logging.basicConfig(
@@ -69,7 +69,7 @@ def log_as_broker(file: Path | None = None) -> None:
 
 @outwaiting
 def open_log(path: Path) -> int:
-    os.makedirs(path.parent, ONLY_OWNER_WRITES, exist_ok=True)
+    path.parent.mkdir(ONLY_OWNER_WRITES, exist_ok=True)
     return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
 
 

@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from gridlink.errors import ConfigError
+from gridlink.util.durable import lacks_parent
 from gridlink.util.file_errors import is_outage, outwaiting
 
 ONLY_OWNER_WRITES = 0o755
@@ -36,14 +37,17 @@ def require_secret(file: Path) -> None:
 
 
 @outwaiting
-def secure_folder(path: Path, most: int, inner: Collection[str] | None = None) -> None:
+def secure_folder(
+    path: Path, most: int, inner: Collection[str] | None = None, within: Path | None = None
+) -> None:
     """Make it if need be, with no more rights than `most`. If others could write there, all
     that it has must be this user's.
 
     The same goes for those of its folders that others can write: all, or those named in `inner`.
+    Its parents are made too, but not `within`.
     """
-    if not path.parent.exists():
-        secure_folder(path.parent, ONLY_OWNER_WRITES, ())
+    if lacks_parent(path, within):
+        secure_folder(path.parent, ONLY_OWNER_WRITES, (), within)
     path.mkdir(most, exist_ok=True)
     require_own(path)
     mode = stat.S_IMODE(path.stat().st_mode)

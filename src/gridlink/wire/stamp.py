@@ -31,7 +31,7 @@ def read(disk: Path) -> Stamp | None:
 
 
 def write(disk: Path, stamp: Stamp) -> None:
-    secure_folder(disk, PRIVATE, ())
+    secure_folder(disk, PRIVATE, (), within=disk.parent)
     write_whole(disk / FILE, msgspec.json.encode(stamp))
     sync_folder(disk.parent)
 

@@ -22,7 +22,7 @@ def note_folder(handle: RunHandle, link: Link, out: Path) -> None:
     path = os.fsencode(out.relative_to(home) if out.is_relative_to(home) else out)
     notes = home / _NOTES / f"{_writer(handle, link)}.{link.run_id}"
     if not (note := notes / f"{_hashed(path)}.path").exists():
-        make_folder(notes, ONLY_OWNER_WRITES)
+        make_folder(notes, ONLY_OWNER_WRITES, within=home)
         write_whole(note, path, 0o644)
     if not (mark := _mark(handle, note)).exists():
         write_whole(mark, b"", 0o644)

@@ -164,7 +164,7 @@ class Place:
         """Totals that are not kept up could later pass for another history's."""
         fenced = self._fence.root / relpath(spare, self.out.resolve())
         if self.monthly and not self._in_run_folder:
-            make_folder(spare, ONLY_OWNER_WRITES)
+            make_folder(spare, ONLY_OWNER_WRITES, within=spare.parents[2])
             self.spare, rewinds = fenced, self._writers.rewinds
             heeded = max((int(note.stem) for note in fenced.glob("*.history")), default=0)
             if cuts := rewinds[heeded:]:

@@ -41,6 +41,7 @@ def components_in(folder: Path) -> set[str]:
 class Ranks:
     def __init__(self, consumer: Consumer, folder: Path) -> None:
         self._consumer, self._folder = consumer, folder
+        self._run_folder = consumer.handle.given_path.resolve()
         self._passed: dict[str, int] = {}
         self._away_since: dict[tuple[int, int, str], float] = {}
         self._asked = time.monotonic()
@@ -59,7 +60,7 @@ class Ranks:
 
     def _leave_sign(self) -> None:
         if not self._folder.exists():
-            make_folder(self._folder)
+            make_folder(self._folder, within=self._run_folder)
         (self._folder / self._sign(self._consumer.own_rank, os.getpid())).touch()
         self._seen.update(os.listdir(self._folder))
 

@@ -54,10 +54,11 @@ class OwnDisk(FolderDisk):
         """Raises `ConfigError` if another run's disk has taken this one's place."""
         with self._turn:
             run, path = self._run_id(), self._path
-            if not run or not path.exists():
+            # In this order, since a folder that moves meanwhile only seems to have no stamp.
+            if not run or not ((found := stamp.read(path)) or path.exists()):
                 return
             own = replace(self._unused, identity=Identity(run))
-            if (found := stamp.read(path)) not in (own, self._admitted, None):
+            if found not in (own, self._admitted, None):
                 raise stamp.refusal(path, "belongs to another run")
             if found != own:
                 self._folder.run_id_file(self._broker).unlink(missing_ok=True)

@@ -38,7 +38,8 @@ class NodeNotes:
 
     def clear(self) -> None:
         shutil.rmtree(self._path, ignore_errors=True)
-        (self._path / "asking").mkdir(parents=True, exist_ok=True)
+        for each in (notes := self._path), notes / "asking":
+            each.mkdir(exist_ok=True)
 
     def note_memory(self, node: int, memory: Memory) -> None:
         write_whole(self._path / f"{node}.json", msgspec.json.encode(memory))

@@ -22,7 +22,7 @@ from gridlink.cluster.store.embedded_etcd.supervisor import Orders, Report
 from gridlink.cluster.store.etcd_store import EtcdStore
 from gridlink.cluster.store.interface import RECOVERED, StoreUnavailable
 from gridlink.errors import ConfigError
-from gridlink.util.durable import write_whole
+from gridlink.util.durable import make_folder, write_whole
 from gridlink.util.file_errors import StrictPath
 
 log = logging.getLogger(__name__)
@@ -143,7 +143,7 @@ class EtcdMember:
             raise StoreUnavailable(f"etcd member: {self.state} ({error})") from None
 
     def _prepare_folder(self) -> None:
-        self._folder.mkdir(parents=True, exist_ok=True)
+        make_folder(self._folder, within=self._folder.parents[2])  # RUN/data/BROKER/etcd
         self._folder.chmod(0o700)  # etcd's sockets have no other guard.
         place, place_file = str(self._orders.index + 1).encode(), self._folder / "place"
         if any(self._folder.glob("disk/member")) and place_file.exists():
