@@ -9,16 +9,30 @@
 **Cause.** CDO then writes no bounds and no `cell_methods`, and the history was read only for records with bounds.
 
 **Fix.** It is read without them too, if its last statistic has the records' own spacing and no `inttime` follows. The stand-in
-then asks for `--stamped`, unless the records are dated in the middle. Totals, and means of totals, had the same gap. A label
-of `time: point` stands.
+then asks for `--stamped`, unless the records are dated in the middle. Totals, and means of totals, had the same gap.
 
 **Cost.** Such a file needs `--stamped`. If it is dated mid-month, its means now stand at the months' exact middles, and are held from their starts.
 
 **Test.** `test_means_that_cdo_has_dated_anew_are_asked_about` and `test_its_totals_are_known_without_bounds_too`, in
 tests/bindings/test_totals_and_means.py. Both were seen to fail without the fix.
 
-**Left open.** Such means are still snapshots if their input said `time: point`, or after `timselmean`. The label is what our own
-messages tell users to give true snapshots, and `timselmean` states no period to compare with the spacing. Asking in either case
-would stop right files, as [the first fix did](values41-03-snapshots-refused-as-means.md), so it was not built. The expected failure
-is in tests/known_issues/test_histories_of_cdo.py. So is that of means that were
-[the second operand of `mul`](values43-03-cdo-history-with-a-mask.md).
+## Means of labelled snapshots, and `timselmean`
+
+These were at first left as snapshots, for fear of [refusing right files](values41-03-snapshots-refused-as-means.md).
+
+**Fix.** CDO copies `time: point` from its input. That label no longer stands if nothing can have set it since the statistic: every
+newer line of the history is CDO's, none sets attributes or replaces variables, and xarray did not write the file. `timselmean,N`
+counts if N is above 1, it skips no records, and nothing since has selected among them, for its period is then the spacing.
+
+**Tried** on 26 files that CDO 2.1.1 made, before and after. Only means, sums and maxima changed. Snapshots that were merged
+with means, masked by them, interpolated from them, or had them subtracted, were put as before.
+
+**Cost.** Such a file needs `--stamped`, also in a run that began without. So does one that a script labelled `time: point` in place
+with no line of history, and a "mean" of one snapshot a day. `--stamped instant` gives the old values.
+
+**Test.** `test_so_are_means_of_snapshots_and_of_a_number_of_records`, which was seen to fail without the fix, and
+`test_a_label_of_snapshots_stands_where_the_history_leaves_room_for_it`.
+
+**Left open.** If xarray or NCO has written the file since, `time: point` stands: a label that was copied and one that was given
+leave the same file. So do means that were [the second operand of `mul`](values43-03-cdo-history-with-a-mask.md). Both have expected
+failures in tests/known_issues/test_histories_of_cdo.py.

@@ -96,8 +96,12 @@ def test_it_takes_over_a_grid_on_which_the_model_only_read(start_run, tmp_path, 
             assert link.get("in", day * DAY)["x"].mean() == 1
 
 
-def test_it_reads_through_a_map_to_a_grid_that_only_the_model_had(start_run, tmp_path):
-    paths = saved([dataset(np.ones((2, 4))), dataset(np.ones((2, 6)))], tmp_path)
+@pytest.mark.parametrize(("columns", "shift"), [(6, 0), (4, 90), (4, 0)])
+def test_it_reads_through_a_map_to_a_grid_that_only_the_model_had(
+    start_run, tmp_path, columns, shift
+):
+    sea = dataset(np.ones((2, columns)))
+    paths = saved([dataset(np.ones((2, 4))), sea.assign_coords(lon=sea.lon + shift)], tmp_path)
     weights = tmp_path / "map.nc"
     subprocess.run(gridlink_command("weights", *paths, "-o", weights), check=True)
     run = start_run(RUN.replace('areas = "model"', f'grid = "sea", weights = "{weights}"'))

@@ -192,11 +192,8 @@ def test_a_mean_that_xarray_has_merged_with_a_sum_is_a_mean(units, tmp_path):
 
 
 def test_such_an_amount_is_asked_about_if_cdo_may_have_summed_both(tmp_path):
-    data = beside_a_total("mm")
-    for name in data.coords:
-        data[name].encoding["_FillValue"] = None
     with pytest.raises(ConfigError, match="may be a total"):
-        opened([data], tmp_path, rain("1month"))
+        opened(as_cdo_writes([beside_a_total("mm")]), tmp_path, rain("1month"))
 
 
 def redated(command, method=""):
@@ -211,9 +208,75 @@ def test_means_that_cdo_has_dated_anew_are_asked_about(tmp_path):
     assert put(opened(files, other, rain("1d"), stamped="start"), [30.25]) == [1.5]
 
 
+def as_cdo_writes(files):
+    """Unlike xarray, it gives coordinates no fill value."""
+    for data in files:
+        for name in data.coords:
+            data[name].encoding["_FillValue"] = None
+    return files
+
+
+@pytest.mark.parametrize(("stamped", "value"), [(None, None), ("start", 1.5), ("instant", 1.9758)])
+@pytest.mark.parametrize(
+    ("command", "method"),
+    [
+        ("setday,1 -monmean", "time: point"),
+        ("setday,1 -timselmean,30", ""),
+        ("seldate,2030-01-01,2030-12-31 -setday,1 -timselmean,30,2", "time: point"),
+    ],
+)
+def test_so_are_means_of_snapshots_and_of_a_number_of_records(
+    command, method, stamped, value, tmp_path
+):
+    files = as_cdo_writes(redated(command, method))
+    with nullcontext() if stamped else pytest.raises(ConfigError, match="--stamped start"):
+        data = opened(files, tmp_path, rain("1d"), stamped=stamped)
+        assert data.at("out", 121 * DAY // 4)["x"].mean() == pytest.approx(value, 1e-4)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "setattribute,x@cell_methods=time:point -setday,1 -monmean",
+        "copy c.nc d.nc\nMon: ncks -A s.nc b.nc\nMon: cdo setday,1 -monmean",
+        "replace b.nc s.nc c.nc\nMon: cdo setday,1 -monmean",
+        "merge -setday,1 -monmean m.nc",
+        "setday,1 -timselmean,1",
+        "setday,1 -timselmean,2,0,28",
+        "selday,1 -timselmean,24",
+        "inttime,2030-01-01,00:00:00,1mon -timselmean,30",
+    ],
+)
+def test_a_label_of_snapshots_stands_where_the_history_leaves_room_for_it(command, tmp_path):
+    files = as_cdo_writes(redated(command, "time: point"))
+    assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
+
+
+@pytest.mark.parametrize(
+    ("command", "every", "is_right"),
+    [
+        ("-divc,4 -daysum", "6h", True),
+        ("divc,24 b.nc c.nc\nMon: cdo daysum", "1h", True),
+        ("-divc,4 -daysum", "3h", False),
+        ("-mulc,4 -divc,4 -daysum", "6h", False),
+        ("-daysum -divc,4", "6h", False),
+        ("-divc,10 -daysum", "144min", False),
+        ("merge -divc,4 -daysum y.nc", "6h", False),
+    ],
+)
+def test_a_total_that_cdo_divided_into_the_outputs_periods_is_put_in_each(
+    command, every, is_right, tmp_path
+):
+    days = np.arange(4.0)[:, None] + [0, 1]
+    files = monthly("time: sum", days, history=f"Mon: cdo {command} a.nc b.nc")
+    with nullcontext() if is_right else pytest.raises(ConfigError, match="is a sum over 1d"):
+        assert put(opened(files, tmp_path, rain(every)), [0, 0.75, 1, 1.25]) == [1, 1, 2, 2]
+
+
 @pytest.mark.parametrize(
     ("files", "why"),
     [
+        (as_cdo_writes(redated("setday,1 -monsum", "time: point")), "is a sum over 31d"),
         (redated("setday,1 -monsum"), "is a sum over 31d"),
         (redated("setday,1 -monsum", "time: mean"), "is a sum over 31d"),
         (redated("setday,1 -monmean", "time: sum"), "mean of shorter sums"),

@@ -1,6 +1,5 @@
 """Open bugs of forcing files whose records only CDO's history tells of."""
 
-import numpy as np
 import pytest
 
 from gridlink import ConfigError
@@ -21,7 +20,6 @@ def test_a_mean_of_totals_is_refused_in_a_merges_second_variable(tmp_path):
     "files",
     [
         redated("setday,1 -monmean", "time: point"),
-        redated("setday,1 -timselmean,30"),
         redated("mul mask.nc -setday,1 -monmean"),
     ],
 )
@@ -29,12 +27,3 @@ def test_a_mean_of_totals_is_refused_in_a_merges_second_variable(tmp_path):
 def test_all_means_that_cdo_has_dated_anew_are_asked_about(files, tmp_path):
     got = outcome(opened, files, tmp_path, rain("1d"))
     promised(isinstance(got, ConfigError), "they are put as snapshots")
-
-
-@open_bug("a-part-of-a-daily-total")
-def test_a_quarter_of_a_daily_total_may_be_put_every_six_hours(tmp_path):
-    days = np.arange(4.0)[:, None] + [0, 1]
-    files = monthly("time: sum", days, history="Mon: cdo -divc,4 -daysum a.nc b.nc")
-    got = outcome(opened, files, tmp_path, rain("6h"), between="hold")
-    assert not isinstance(got, ConfigError) or "is a sum over 1d" in str(got)
-    promised(not isinstance(got, ConfigError), got)

@@ -27,6 +27,11 @@ _OF_NONE = re.compile(r"-(topo|temp|mask|const|random|for|seq|stdatm)(,.*)?")
 _OF_TWO = re.compile(r"-(add|sub|mul|div|min|max|[gl][te]|eq|ne|if(not)?then)")
 _DROPS_VARIABLES = re.compile(r"\b((sel|del|split)(name|var|code|param)|select|delete|expr|ncks)")
 _DIVISION = re.compile(r"[ -]div(?:dp[my]|c,(\d+)(?:\.0*)?) ")
+_IN_A_ROW = re.compile(r",(?!1\b)\d+(,\d+(,0)?)? ")
+"""The parameters of `timselmean`: several records at a time, and none skipped between."""
+_THINS = re.compile(r"[ -](sel|split)(time|hour|day|s?mon|seas|sel)|[ -](select|delete)")
+_RELABELS = re.compile(r"cell_methods|[ -](replace|setattribute,FILE|setpartab)")
+_ARITHMETIC = re.compile(r"[ -]((?:mul|div|add|sub|a?expr|ens|merge |replace)\S*)")
 _SUM = re.compile(r"time ?: *sum\b")
 _STATES = ("K", "Pa", "1", "psu")
 _COUNTS = ("", "1")
@@ -78,29 +83,67 @@ def periods_by_cdo(file: File, stamps: Ints, of_all_files: Callable[[], Ints]) -
     CDO writes no bounds if it has dated them anew in the same command, as in `setday,1 -monmean`.
     Another operand's statistic shows nothing, nor does a mask's.
     """
-    found = (step for line in _commands(file) for step in _own_steps(line, 0, _OR_NEW_TIMES))
-    if not (last := next(found, None)) or last[1] or last[2] not in _HOURS:
+    last, since = _last_step(file)
+    if not last or last[1] or not (last[2] in _HOURS or _takes_all_records(last, since)):
         return None
     if not len(steps := np.diff(np.unique(stamps if len(stamps) > 1 else of_all_files()))):
         return None
     width = int(np.sort(steps)[len(steps) // 2])
-    is_theirs = abs(_HOURS[last[2]] * 3600 - width) < width / 10
+    is_theirs = last[2] == "timsel" or abs(_HOURS[last[2]] * 3600 - width) < width / 10
     return np.column_stack([stamps, stamps + width]) if is_theirs else None
 
 
+def _last_step(file: File) -> tuple[re.Match[str] | None, list[str]]:
+    """The last statistic or interpolation, and what has been done since, by line."""
+    lines = _history(file).splitlines()
+    for number, line in enumerate(lines):
+        for step in _own_steps(line, 0, _OR_NEW_TIMES) if "cdo " in line else ():
+            return step, [*lines[:number], line[: step.start()]]
+    return None, lines
+
+
+def _takes_all_records(step: re.Match[str], since: list[str]) -> bool:
+    """Whether it is like `timselmean,24`, whose period is the spacing if none was left out."""
+    is_of_several = step[2] == "timsel" and _IN_A_ROW.match(step.string, step.end())
+    return bool(is_of_several) and all(_is_by_cdo(line, _THINS) for line in since)
+
+
+def _is_by_cdo(line: str, but_not: re.Pattern[str]) -> bool:
+    return "cdo " in line and not but_not.search(line)
+
+
 def unbounded_after_cdo(file: File, variable: str, method: str, periods: Ints) -> str:
-    """As `after_cdo`. A label of snapshots stands, since it is then the only way to say so."""
+    """As `after_cdo`. A label of snapshots stands if it may have been given since the statistic."""
     found = after_cdo(file, variable, method or "point", periods[:, 0], periods)
     may_be_merged = _is_by_xarray(file, variable) and variable != _first(file, variable)
-    if "point" in (method, found) or (may_be_merged and not method and found != "sum"):
+    is_snapshot = method == "point" and not _is_as_cdo_left_it(file, variable)
+    if is_snapshot or found == "point" or (may_be_merged and not method and found != "sum"):
         return method
-    return (method or "mean") if found == "sum" and _is_divided_since(file) else found
+    if found == "sum" and _is_divided_since(file):
+        return "mean" if method in ("", "point") else method
+    return found
+
+
+def _is_as_cdo_left_it(file: File, variable: str) -> bool:
+    """Whether no tool can have labelled it or put it there since the history's last statistic."""
+    is_untouched = all(_is_by_cdo(line, _RELABELS) for line in _last_step(file)[1])
+    return is_untouched and not _is_by_xarray(file, variable)
 
 
 def _is_divided_since(file: File) -> bool:
     """Whether a division by a count has followed the history's last sum."""
     later = re.split(r"sum[ ,]", _history(file))[0]
     return any(not count or _is_a_count(float(count)) for count in _DIVISION.findall(later))
+
+
+def parts_by_cdo(file: File, variable: str) -> int:
+    """The count by which it was divided, if that is the only arithmetic since CDO's sum. Or 1."""
+    last, since = _last_step(file)
+    steps = _ARITHMETIC.findall(" ".join(since) + " ")
+    count = _DIVISION.fullmatch(f" {steps[0]} ") if len(steps) == 1 else None
+    is_own = variable == _first(file, variable) or not _is_by_xarray(file, variable)
+    is_known = last and last[3] == "sum" and is_own and all("cdo " in line for line in since)
+    return int(count[1]) if is_known and count and _is_a_count(float(count[1] or 0)) else 1
 
 
 def _last_by_cdo(file: File, bounds: Ints) -> tuple[str, bool]:

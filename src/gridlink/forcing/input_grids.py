@@ -7,9 +7,11 @@ from gridlink.config.spec import SCALARS, ComponentSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Ints
 from gridlink.grids.cells import Cells
+from gridlink.grids.files.netcdf import open_file
 from gridlink.grids.grid import Grid
 from gridlink.plan.registration import scalar_grid
 from gridlink.plan.registration_set import grid_around
+from gridlink.regrid.map_grids import check_grid, side_of
 
 
 def with_input_grids(
@@ -44,8 +46,15 @@ def with_input_grids(
 def _fitting_its_maps(spec: ComponentSpec, name: str, spare: Grid) -> Grid:
     """A map is checked against the grid, which only the model's code may have had."""
     for entry in spec.inputs.values():
-        if entry.grid == name and entry.weights:
-            with suppress(ConfigError):  # The map may lack its cells, and the spare may fit.
-                target = Grid.from_file(entry.weights, format="map", grid="target")
-                return spare if target.size == spare.size else target
+        if entry.grid == name and entry.weights and not _fits(entry.weights, spare):
+            with suppress(ConfigError):  # The map may lack its cells. The planner then says so.
+                return Grid.from_file(entry.weights, format="map", grid="target")
     return spare
+
+
+def _fits(weights: str, grid: Grid) -> bool:
+    """Its size does not tell, since a model's U points are as many as its T points."""
+    with suppress(ConfigError), open_file(weights) as file:
+        check_grid(file, side_of(file, "target"), grid.cells())
+        return True
+    return False

@@ -120,7 +120,7 @@ def read_axis(
         within_days=methods[0] if methods and re.search("(within|over) days", labels) else "",
         is_unlabelled=is_unlabelled,
         periods=periods,
-        is_inferred=bool(method) and not (stated or has_bounds),
+        is_inferred=method != stated and stated in ("", "point") and not has_bounds,
     )
 
 
