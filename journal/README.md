@@ -187,6 +187,7 @@ describes today's system.
 | [oasis-no-brokers](paths/oasis-no-brokers.patch) | [A library in OASIS's place](oasis.md) |
 | [oasis-reader-multiplies](paths/oasis-reader-multiplies.patch) | [A library in OASIS's place](oasis.md) |
 | [one-mask-for-all-views](paths/one-mask-for-all-views.patch) | [A view of an array with no mask](bugs/core8-04-view-of-an-unmasked-array.md) |
+| [note-beside-a-moved-folder](paths/note-beside-a-moved-folder.patch) | [A backup from just after a move](bugs/clients40-09-a-backup-from-just-after-a-move.md) |
 | [orders-only-at-a-ring](paths/orders-only-at-a-ring.patch) | [The step's seven misses](the-seven-misses.md) |
 | [parallel-stages](paths/parallel-stages.patch) | [A holder's disk as a log](holders-log.md) |
 | [patient-digest-writer](paths/patient-digest-writer.patch) | [Answering ranks on native threads](native-lines.md) |

@@ -15,6 +15,11 @@ that was made with `cp -a` before the move, and whose original has gone on out o
 original's valid days and frames. The hard link that was tried for archive/09 could show that the last writer is deleted, but a finished control's folder is
 deleted just as often, while its archive is kept.
 
+**A note outside the folder was built, and not kept** (paths/note-beside-a-moved-folder.patch). A moved folder's first job left a
+hidden file beside it, so that an earlier backup which came to that place passed for restored. The tester's script then held. But so
+passed an experiment that had been copied before the move, and was given that name once the original had been put away. On real
+brokers its first job moved the original's valid frames to `rewound/`, with no error. Today that job is refused, and nothing is touched.
+
 **Changed.** The refusal no longer advises removing the recording.
 
 **Test.** tests/known_issues/test_archives_out_of_reach.py, which is expected to fail.

@@ -316,7 +316,13 @@ def test_the_option_overrules_a_history(command, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "mask", ["ifnotthen m.nc", "-ifthen -gtc,0 -timmean m.nc", "ifthen -gt m.nc -timmean m.nc"]
+    "mask",
+    [
+        "ifnotthen m.nc",
+        "-ifthen -gtc,0 -timmean m.nc",
+        "ifthen -gt m.nc -timmean m.nc",
+        "ifthen -ltc,0 -topo,a.nc",
+    ],
 )
 def test_masked_means_are_asked_about(mask, tmp_path):
     with pytest.raises(ConfigError, match="--stamped start"):
