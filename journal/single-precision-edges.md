@@ -208,3 +208,16 @@ kept, then the fraction is their ratio. Grids that only pass for copies pay that
 | Prove a copy by a digest of its corners in 32 bits | Ranks with only their own corners would have to add theirs up, and the bits would then depend on who holds masked cells |
 | Join no polygons | A curvilinear grid's own 32-bit file would give its invalid cells their neighbours' values again |
 | Set a joined cell's fraction to 1 | Budgets would not close |
+
+## Three more attempts
+
+Each was built against one of the expected failures in tests/known_issues/test_values.py, and none was kept.
+
+| Rule | Gain | Harm |
+| --- | --- | --- |
+| [Leave out an overlap that is no wider than rounding](paths/slivers-left-out.patch) (K12) | Its expected failure passes | From 0.1° polygons to 32-bit ones of 0.01°, 1.5e-4 of a flux is lost, where the rim had lost 7e-6 |
+| [Take the edges of fine copies as given](paths/fine-copies-as-given.patch) (K13) | Inner fractions are 1 to 5e-8, but the rim's are still 0.990 | Of 226 invalid cells of 0.001°, 193 take a neighbour's value, where none did |
+| [Share a source out whole if only a rounded strip is uncovered](paths/rounded-rims-go-to-their-source.patch) (K65) | Its expected failure passes | Land and sea that share a 32-bit coast get 3.00006 of a total of 3 between them, where they got 3. 177 tests of rounding fail |
+
+A rim and a coast look the same to one input, and so do a sliver and a true overlap of that width. Any such rule also needs a new revision of the weights, which
+[stops some sound runs](bugs/values2-11-upgrade-strands-edges-past-a-turn.md) at the upgrade.

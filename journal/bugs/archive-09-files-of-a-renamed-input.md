@@ -28,7 +28,8 @@ with its archive, or by `cp -al` (archive41/03). What stays of it is a warning w
 
 **Still open**, with expected failures in tests/known_issues/test_archives_of_0_6_0.py and test_archives_out_of_reach.py:
 
-- A folder that only 0.6.0 wrote. The run has no note of where it is.
+- A folder that only 0.6.0 wrote. The run has no note of where it is. A run file's `command` may name it, but 0.6.0 did not note which
+  folder wrote there either. So it is then the next case.
 - A run that was restored, or moved to another file system. It is byte for byte a copy of one that lives elsewhere.
 - A backup from before the last job that wrote there. That is the second guard: a trial and a final restore look the same.
 

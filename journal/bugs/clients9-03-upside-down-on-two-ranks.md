@@ -15,7 +15,11 @@
 **Test.** `test_a_ranks_part_of_a_reversed_or_shifted_axis_is_refused`.
 
 **What is left.** Whole numbers that rise by 1 from about 0 or above pass. 0 to 359 on a grid from −180 is the same array whether it holds longitudes or column numbers, and the second is common
-and right. An expected failure in tests/known_issues/test_forecasts_and_means.py shows it.
+and right. An expected failure shows it.
 
 **Closed.** A count that is exactly the rank's centres, reversed or half a turn away, has two readings and is refused; the remedy is to drop it. Forcing and
 `initial` files, whose unitless axes were not compared at all, follow the same rule. Other shifts of a count pass, since each rank may number its own columns.
+
+**Refusing every shift was built, and not kept** (K20; [the patch](../paths/counts-held-to-the-cells.patch)). The expected failure in tests/known_issues/test_values.py then passed.
+But on a 1° grid, a second rank that numbers its ten columns from 0 was refused. Its cells and its array are just those of that expected failure, where
+0 to 9 are longitudes. So no rule serves both.

@@ -20,3 +20,8 @@ already changed over keeps a new run's values, and no longer warns.
 
 That of a run which 0.6.0 has changed over is an expected failure in tests/known_issues/test_blends_and_shares.py. Its folder is the
 same, after one job under 0.6.0.
+
+**An attempt at that, not kept** ([the patch](../paths/back-to-the-plan-of-0-4-0.patch)). That folder still has 0.4.0's plan, so the input went back to it, and the expected failure
+passed. But a read that had a total of 7.65 under 0.6.0 had 8 when it was made again, which breaks an exact replay and would mix in a read that only some ranks had made.
+Changing back at an agreed read needs a new revision of the weights, which [stops sound runs](values2-11-upgrade-strands-edges-past-a-turn.md). It would also bring back `values4/02`
+to a run that is rid of it. What the run gets now is what a new run gets from that map, and `strays = "nearest"` keeps the total.

@@ -23,3 +23,14 @@ counted was now a halo, and the budget was 0.917. A rank that has all cells, or 
 asks the recording. Test: `test_a_replay_may_own_the_other_copy_of_a_column`. A rank cannot see that only another rank's halo
 has changed, so a replay on several ranks with other halos may still count a repeated column twice, or not at all.
 That and the older recording are expected failures in tests/known_issues/test_blends_and_shares.py.
+
+**An attempt at both, not kept** ([the patch](../paths/a-replayed-rank-counts-as-recorded.patch)). A rank with just a recorded rank's cells counted those that it alone
+had as the recording says, halo or not. Both expected failures then passed. But replays that are right without it went wrong:
+
+| Replay of a run on two ranks, in which only the first keeps its cells | Budget over the true one |
+| --- | --- |
+| On three ranks with no halos | 0.93 |
+| Of a recording by 0.6.0, where a third rank now owns the first one's halo | 1.07 |
+
+The first rank has the same arguments and files there as in the replays that the patch mends. Ranks of a replay do not talk, and may run one after another, so it cannot tell them apart.
+A replay on one rank, or with the recorded halos of a new recording, is right.

@@ -31,3 +31,10 @@ extrapolates along a coast gets the integral that `conservative` would give, whi
 sources are linked but mostly lie outside it.
 
 What is left has expected failures in tests/known_issues/test_blends_and_shares.py.
+
+**An attempt at both, not kept** ([the patch](../paths/strays-by-the-runs-corners.patch)). The run's corners stood in for a map's, and a source was
+refused if more of it arrived than its targets cover. Both expected failures then passed, and so did the other tests of `conserve`. But two maps that move
+nothing were refused, and they are what `conserve` is for:
+
+- One whose weights err by up to 1%, from a 0.5° grid to a coast that halves its cells. An error that delivers 0.505 of a source is the same number as a stray of 0.005.
+- One with no corners, made for a coast that lies 0.004° from the run's. It has the same centres and weights as a map that moves that strip.

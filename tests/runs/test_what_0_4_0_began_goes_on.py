@@ -228,5 +228,18 @@ def test_a_stand_in_whose_vectors_name_an_angle_goes_on(run):
     assert "as Gridlink 0.4.0 made it" in wind(run, "3h", "--origin", "2031-01-01")
 
 
+@open_bug("K16")
+def test_its_later_vectors_are_turned_by_that_angle(run):
+    with gridlink.attach(
+        "guest", {"in": {"from": "wind.out"}}, grid=globe(4, 2), run=run.dir
+    ) as link:
+        t = link.next_time("in")
+        wind(run, "3h", "--origin", "2031-01-01")
+        east = link.get("in", t, timeout=60)["u"][1, 1]
+    turned = np.cos(np.pi / 6) - np.sin(np.pi / 6)
+    assert np.isclose(east, [1, turned]).any()
+    promised(np.isclose(east, turned), "they are taken for east and north")
+
+
 if __name__ == "__main__":
     store(sys.argv[1])
