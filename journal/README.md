@@ -168,13 +168,19 @@ describes today's system.
 | [a-first-start-says-so](paths/a-first-start-says-so.patch) | [New seeds began a new run beside the old one's holders](bugs/failures-07-new-run-beside-the-old.md) |
 | [a-get-waits-for-the-last-receipt](paths/a-get-waits-for-the-last-receipt.patch) | [Two reads come again after a power cut](bugs/two-reads-come-again-after-a-power-cut.md) |
 | [a-link-shows-the-writer-deleted](paths/a-link-shows-the-writer-deleted.patch) | [A branch of a control that had just been moved took its valid days](bugs/archive41-01-a-branch-of-a-moved-control.md) |
+| [a-replayed-rank-counts-as-recorded](paths/a-replayed-rank-counts-as-recorded.patch) | [A budget beside a halo](bugs/methods-05-budget-beside-a-halo.md) |
+| [a-ring-ends-at-a-turn](paths/a-ring-ends-at-a-turn.patch) | [Edges past a turn](bugs/values2-11-upgrade-strands-edges-past-a-turn.md) |
+| [back-to-the-plan-of-0-4-0](paths/back-to-the-plan-of-0-4-0.patch) | [Weights that lose a total](bugs/k69-upgrade-loses-totals.md) |
 | [code-pieces](paths/code-pieces.patch) | [The new step on separate machines](separate-machines.md) |
+| [corners-change-with-a-remask](paths/corners-change-with-a-remask.patch) | [A grid that 0.4.0 misread](bugs/k16-a-misread-grid-stays.md) |
+| [counts-held-to-the-cells](paths/counts-held-to-the-cells.patch) | [An xarray field passed upside down](bugs/clients9-03-upside-down-on-two-ranks.md) |
 | [credit-for-a-read-in-doubt](paths/credit-for-a-read-in-doubt.patch) | [A read in doubt is offered again, with a mark](reads-in-doubt.md) |
 | [credit-only-by-receipts](paths/credit-only-by-receipts.patch) | [A close dropped unread steps, though no put followed it](bugs/known-01-a-close-drops-steps-with-no-put.md) |
 | [directions-by-nearest](paths/directions-by-nearest.patch) | [Maps and means blend directions](bugs/public-13-directions-were-blended.md) |
 | [directions-refused-by-the-plan](paths/directions-refused-by-the-plan.patch) | [Maps and means blend directions](bugs/public-13-directions-were-blended.md) |
 | [drafts](paths/drafts.patch) | [Two hops for dense schedules](two-hops.md) |
 | [far-copy-at-a-consumer](paths/far-copy-at-a-consumer.patch) | [The new step on separate machines](separate-machines.md) |
+| [fine-copies-as-given](paths/fine-copies-as-given.patch) | [Edges that differ by single precision](single-precision-edges.md) |
 | [fold-once](paths/fold-once.patch) | [Rebuilding the step](the-step.md) |
 | [frames-encoded-once](paths/frames-encoded-once.patch) | [The rank's side of the usual step](the-usual-get.md) |
 | [frames-over-out](paths/frames-over-out.patch) | [The rank's side of the usual step](the-usual-get.md) |
@@ -182,12 +188,12 @@ describes today's system.
 | [likeliest-laggard](paths/likeliest-laggard.patch) | [Where the step goes](where-the-step-goes.md) |
 | [more-time-for-a-broker-that-keeps-coming-back](paths/more-time-for-a-broker-that-keeps-coming-back.patch) | [A shard keeps returning to a saturated link](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
 | [no-return-to-an-unsteady-broker](paths/no-return-to-an-unsteady-broker.patch) | [A shard keeps returning to a machine whose link is saturated](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
+| [note-beside-a-moved-folder](paths/note-beside-a-moved-folder.patch) | [A backup from just after a move](bugs/clients40-09-a-backup-from-just-after-a-move.md) |
 | [oasis-ablations](paths/oasis-ablations.patch) | [A library in OASIS's place](oasis.md) |
 | [oasis-lone-plane](paths/oasis-lone-plane.patch) | [A library in OASIS's place](oasis.md) |
 | [oasis-no-brokers](paths/oasis-no-brokers.patch) | [A library in OASIS's place](oasis.md) |
 | [oasis-reader-multiplies](paths/oasis-reader-multiplies.patch) | [A library in OASIS's place](oasis.md) |
 | [one-mask-for-all-views](paths/one-mask-for-all-views.patch) | [A view of an array with no mask](bugs/core8-04-view-of-an-unmasked-array.md) |
-| [note-beside-a-moved-folder](paths/note-beside-a-moved-folder.patch) | [A backup from just after a move](bugs/clients40-09-a-backup-from-just-after-a-move.md) |
 | [orders-only-at-a-ring](paths/orders-only-at-a-ring.patch) | [The step's seven misses](the-seven-misses.md) |
 | [parallel-stages](paths/parallel-stages.patch) | [A holder's disk as a log](holders-log.md) |
 | [patient-digest-writer](paths/patient-digest-writer.patch) | [Answering ranks on native threads](native-lines.md) |
@@ -201,10 +207,13 @@ describes today's system.
 | [records-due-by-their-age](paths/records-due-by-their-age.patch) | [A stale record](bugs/values5-06-stale-record-for-days.md) |
 | [reduced-by-the-grids-size](paths/reduced-by-the-grids-size.patch) | [A reduced grid is refused if one rank's rows all line up](bugs/methods-03-reduced-grid-in-bands.md) |
 | [relays](paths/relays.patch) | [Two hops for dense schedules](two-hops.md) |
+| [rounded-rims-go-to-their-source](paths/rounded-rims-go-to-their-source.patch) | [Edges that differ by single precision](single-precision-edges.md) |
 | [shared-bounds](paths/shared-bounds.patch) | [Searching for spent files](searching-for-spent-files.md) |
+| [slivers-left-out](paths/slivers-left-out.patch) | [Edges that differ by single precision](single-precision-edges.md) |
 | [spread-far-copies](paths/spread-far-copies.patch) | [The new step on separate machines](separate-machines.md) |
 | [step-mypyc](paths/step-mypyc.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [step-rounds](paths/step-rounds.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
+| [strays-by-the-runs-corners](paths/strays-by-the-runs-corners.patch) | [`conserve` after a runoff map](bugs/methods-08-conserve-after-a-runoff-map.md) |
 | [ties-and-seams-as-in-oasis](paths/ties-and-seams-as-in-oasis.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
 | [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |
 | [views-refused-by-a-search](paths/views-refused-by-a-search.patch) | [Arrays that share memory](bugs/clients1-13-out-arrays-share-memory.md) |

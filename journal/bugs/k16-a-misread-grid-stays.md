@@ -2,7 +2,7 @@
 
 `K16`
 
-**Found by** the developers (models) of the fixes to reading grids, and listed by an independent reader (a model) of the journal.
+**Found by** earlier testing by models, and listed as a known issue.
 
 **How it shows.** A stand-in's file names an angle of 30° for its vectors, which 0.4.0 ignored. The resumed run warns at each join, and its readers still get
 the components unturned. Masks and edges that 0.4.0 got wrong stay likewise.

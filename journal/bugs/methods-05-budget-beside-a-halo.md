@@ -32,5 +32,9 @@ had as the recording says, halo or not. Both expected failures then passed. But 
 | On three ranks with no halos | 0.93 |
 | Of a recording by 0.6.0, where a third rank now owns the first one's halo | 1.07 |
 
-The first rank has the same arguments and files there as in the replays that the patch mends. Ranks of a replay do not talk, and may run one after another, so it cannot tell them apart.
-A replay on one rank, or with the recorded halos of a new recording, is right.
+The first rank has the same arguments and files there as in a replay that the patch mends. Ranks of a replay do not talk, and may run one after another, so it cannot tell them apart.
+
+**One rank in place of several.** The developer (a model) of that attempt found that a replay on one rank left out a column whose first copy was a halo, even with the
+recorded halos: the budget was 0.87 to 0.93 of the true one. A rank knew that it was alone only if the run file said so. Now one that has all cells, and owns a copy of each,
+goes by its own halos. Any other asks the recording, as ranks that each have all cells did not. That costs one search for repeats at the join.
+`test_one_rank_replays_the_budget_of_two_whatever_its_halos` and the test after it were seen to fail without it.

@@ -130,3 +130,33 @@ def test_a_replay_may_own_the_other_copy_of_a_column(story, tape, cuts):
     put(run.link("ocean"), 0)
     live = received(lambda **options: tape.record(run, **options), (0, 13))
     assert received(tape.replay, (12, 13)) == pytest.approx(live, 1e-14)
+
+
+@pytest.mark.parametrize("halo", [(0, 13), (0, 1), (12, 13), ()])
+@pytest.mark.parametrize("has_own_corners", [True, False])
+def test_one_rank_replays_the_budget_of_two_whatever_its_halos(story, tape, halo, has_own_corners):
+    def received(link, cuts, halo):
+        parts = [columns(*cut, width=14) for cut in cuts]
+        parts = [part | {"halo": np.isin(part["cells"] % 14, halo)} | whole for part in parts]
+        frames = first_frames(link(rank=rank, **part) for rank, part in enumerate(parts))
+        return sum(frame.budget("x").received for frame in frames)
+
+    ring = Grid.rectilinear(30.0 * np.arange(15), np.linspace(-90, 90, 7))
+    whole = {} if has_own_corners else {"grid": ring}
+    run = story(pair(air={"ranks": 2}, budget=True))
+    put(run.link("ocean"), 0)
+    live = received(lambda **options: tape.record(run, **options), [(0, 7), (7, 14)], (0, 13))
+    assert received(tape.replay, [(0, 14)], halo) == pytest.approx(live, 1e-14)
+
+
+def test_so_do_two_ranks_that_each_have_all_cells(story, tape):
+    def received(link):
+        whole, owned = columns(0, 14, width=14), (range(1, 7), range(7, 13))
+        parts = [whole | {"halo": ~np.isin(whole["cells"] % 14, each)} for each in owned]
+        frames = first_frames(link(rank=rank, **part) for rank, part in enumerate(parts))
+        return sum(frame.budget("x").received for frame in frames)
+
+    run = story(pair(air={"ranks": 2}, budget=True))
+    put(run.link("ocean"), 0)
+    live = received(lambda **options: tape.record(run, **options))
+    assert received(tape.replay) == pytest.approx(live, 1e-14)

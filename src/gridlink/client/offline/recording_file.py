@@ -376,11 +376,14 @@ class CountedTrack(Track):
 def with_recorded_repeats(root: Path, coupling: Coupling, share: LocalCells) -> LocalCells | None:
     """Of a cell's copies, the first that a recorded rank owned counts, or else the first of all.
 
-    The recording does not decide for a rank that has all cells, or owns one that was only a halo.
+    The recording does not decide for a rank that owns all places, or a cell that was only a halo.
     None if it would need corners that the recording lacks, as old ones do.
     """
-    is_needed = coupling.input.budget and not share.cells.is_whole
-    owned = _recorded_as_owned(root / coupling.name) if is_needed else None
+    if coupling.input.budget and share.cells.is_whole:
+        originals = share.cells.originals
+        if np.isin(originals[share.cells.mask], originals[share.piece_places]).all():
+            return share.among(owned_cells([share]))
+    owned = _recorded_as_owned(root / coupling.name) if coupling.input.budget else None
     if owned and np.isin(owned_cells([share]).index, owned.index).all():
         around = Cells.merge([owned, share.cells])
         order = np.argsort(~np.isin(around.index, owned.index), kind="stable")
