@@ -4,6 +4,7 @@ from contextlib import closing
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from gridlink import ConfigError
 from gridlink.broker.disk import FolderDisk
@@ -156,11 +157,37 @@ def test_not_if_the_run_was_edited_or_rewound_meanwhile(story, change):
         rewind(restore(run).folder, 80)
 
 
+def read_disks_as_of_0_6_0(monkeypatch):
+    """They do not say how often the run had been edited."""
+
+    def uncounted(stored_run):
+        return [
+            (path, shard, replace(disk, witnessed=replace(disk.witnessed, edits=None)))
+            for path, shard, disk in disk_states(stored_run)
+        ]
+
+    disk_states = StoredRun.disk_states
+    monkeypatch.setattr(StoredRun, "disk_states", uncounted)
+
+
+def test_steps_of_0_6_0_that_are_older_than_the_records_go_on_too(story, monkeypatch):
+    steps_before_many_jobs(run := story(pair(CUTS, CUTS)))
+    read_disks_as_of_0_6_0(monkeypatch)
+    rewind(restore(run).folder, 40)
+    with run.up().link("ocean") as ocean:
+        assert ocean.restart_time == 40
+
+
+@pytest.mark.parametrize("release", ["this", "0.6.0"])
 @pytest.mark.parametrize("change", [edited, rewound])
-def test_nor_from_steps_that_an_edit_or_a_rewind_has_left_behind(story, change):
+def test_nor_from_steps_that_an_edit_or_a_rewind_has_left_behind(
+    story, monkeypatch, change, release
+):
     job(run := story(pair(CUTS, CUTS)), 40, STEPS)
     change(run), job(run, 80)
     copy(run, *RECORDS, "stopped")
+    if release == "0.6.0":
+        read_disks_as_of_0_6_0(monkeypatch)
     with pytest.raises(ConfigError, match="cannot go back"):
         rewind(restore(run).folder, 40)
 

@@ -128,7 +128,8 @@ def _leads_to_records(stored_run: StoredRun, placement: Placement, disk: DiskSta
     if disk.generation == placement.complete_in:
         return True
     heard, reached = disk.witnessed, max(disk.checkpoints.values(), default=0)
-    if not (heard and heard.job in placement.jobs and heard.edits == stored_run.edits):
+    # An edit empties `jobs`, so that alone will do for an earlier release's disk.
+    if not (heard and heard.job in placement.jobs and heard.edits in (None, stored_run.edits)):
         return False
     return all(cut >= reached for cut in stored_run.view.run.rewinds[heard.history :])
 
