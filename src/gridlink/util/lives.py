@@ -61,8 +61,13 @@ def start_of(life: str) -> str:
     return life.partition("-")[2].rpartition("_")[0]
 
 
+def has_start(folder: Path, start: str) -> bool:
+    """Whether the run's records have told the folder of it."""
+    return start in _starts(folder)
+
+
 def _is_of_this_history(folder: Path, life: str) -> bool:
-    return bool(start := start_of(life)) and start in _starts(folder)
+    return bool(start := start_of(life)) and has_start(folder, start)
 
 
 def note_progress(folder: Path, life: str, time: int) -> None:

@@ -5,14 +5,11 @@ notes how far it saw the run's records come. If they now lack that, the run has 
 """
 
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-
 from gridlink import RunHandle
-from gridlink.apps.archive.signatures import reads_in, seen_by
+from gridlink.apps.archive.signatures import course_seen, reads_in
 from gridlink.spec import Coupling
 from gridlink.util import lives
 from gridlink.util.lives import Course
@@ -33,7 +30,7 @@ def excesses(
     for file in signatures:
         if not (reads := reads_in(file)):
             continue
-        life, seen = file.name.partition(".")[0], _seen(file)
+        life, seen = file.name.partition(".")[0], course_seen(file)
         if (start := lives.start_of(life)) not in now.starts:
             # The records forget their oldest starts, but none after one that they still have.
             known = seen.starts if seen else ()
@@ -53,9 +50,3 @@ def excesses(
                 first = noted + coupling.input.every
             if (has_gone_back or is_old) and first <= reads[-1]:
                 yield Excess(file, first, has_gone_back and is_old)
-
-
-def _seen(signature: Path) -> Course | None:
-    with suppress(FileNotFoundError, msgspec.DecodeError):
-        return msgspec.json.decode(seen_by(signature).read_bytes(), type=Course)
-    return None

@@ -157,6 +157,8 @@ class Place:
             lock = exclusively(writers.lock, shared=True) if is_needed else nullcontext()
             with lock, self._fence.turn():
                 self._leave_abandoned(unread, excess)
+        if self.cells and self.course:
+            self._signatures.adopt(self.course)
         if self.cells and not self.monthly:  # No read will be compared with what totals have.
             take_back(self.work, self.bounds(unread)[0], self.cells)
 
@@ -213,8 +215,8 @@ class Place:
         abandoned |= {file: first for file, first in excess.items() if file.exists()}
         if self._writers.predecessors() and not self._in_run_folder:
             abandoned = {}  # They are its original's.
-        if None in abandoned.values():
-            firsts += self._first_in_doubt(unread, is_rewound=bool(firsts))
+        if doubted := [file for file, first in abandoned.items() if first is None]:
+            firsts += self._first_in_doubt(doubted, unread, is_rewound=bool(firsts))
         known = [first for first in abandoned.values() if first is not None]
         # A component that makes all those reads again keeps their totals for as long as they agree.
         if firsts := firsts + [first for first in known if self.is_guest or first < unread]:
@@ -225,13 +227,13 @@ class Place:
             self._take_back_files(min(firsts))
         self._signatures.forget([*abandoned])
 
-    def _first_in_doubt(self, unread: int, is_rewound: bool) -> list[int]:
+    def _first_in_doubt(self, doubted: list[Path], unread: int, is_rewound: bool) -> list[int]:
         """An earlier release noted no reads of its abandoned life. Some may now be skipped."""
         coupling = self.coupling
         if self.is_guest:
             first = self.file_of(unread) if self._in_run_folder else ""
             if self.steps.names(first) and not is_rewound:
-                raise self._another_runs()
+                raise self._forgotten(doubted) if self.course else self._another_runs()
         elif unread == coupling.first and any(p.input.first_read for p in coupling.each_part()):
             if (removal := _removed_at(self.handle, coupling)) is not None:
                 return [coupling.first_abandoned(removal)]
@@ -329,6 +331,15 @@ class Place:
             f"{self.out} has files of {self.coupling.name} from another run, such as a copy "
             "of this one, its original, or what followed a backup that has been restored. Choose "
             "another folder with --out: no read is lost."
+        )
+
+    def _forgotten(self, signatures: list[Path]) -> ConfigError:
+        files = " and ".join(str(self._work_folder(self.content) / f.name) for f in signatures)
+        return ConfigError(
+            f"{self.out} has {self.coupling.name} from a job of an earlier release, and this "
+            "machine's folder has since gone back to before that job. If all machines were "
+            "restored, choose another folder with --out. If the run itself has not gone back, "
+            f"delete {files}, and start again."
         )
 
     def bounds(self, t: int) -> tuple[int, int]:

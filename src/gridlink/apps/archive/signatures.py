@@ -5,6 +5,7 @@ go on past the reads that were abandoned, so each life notes how far it has come
 the run's folder.
 """
 
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -22,6 +23,17 @@ def reads_in(signature: Path) -> list[int]:
 
 def seen_by(signature: Path) -> Path:
     return signature.with_suffix(".seen")
+
+
+def _note_course(signature: Path, course: lives.Course) -> None:
+    seen = lives.Course(course.starts, course.reached)
+    write_whole(seen_by(signature), msgspec.json.encode(seen), 0o666)
+
+
+def course_seen(signature: Path) -> lives.Course | None:
+    with suppress(FileNotFoundError, msgspec.DecodeError):
+        return msgspec.json.decode(seen_by(signature).read_bytes(), type=lives.Course)
+    return None
 
 
 class Signatures:
@@ -46,8 +58,20 @@ class Signatures:
 
     def witness(self, course: lives.Course) -> None:
         if self._life and self._file().exists():
-            seen = lives.Course(course.starts, course.reached)
-            write_whole(seen_by(self._file()), msgspec.json.encode(seen), 0o666)
+            _note_course(self._file(), course)
+
+    def adopt(self, course: lives.Course) -> None:
+        """0.6.0's lives name no start. Those that the folder remembers are given the present one,
+        so that they stay valid should the machine ever come back with an older disk."""
+        for file in self.files():
+            life = file.name.partition(".")[0]
+            is_remembered = lives.noted_progress(self._handle.path, life) is not None
+            if is_remembered and not (lives.start_of(life) or self._is_adopted(file)):
+                _note_course(file, course)
+
+    def _is_adopted(self, file: Path) -> bool:
+        seen = None if reads_in(file) else course_seen(file)
+        return bool(seen and seen.starts and lives.has_start(self._handle.path, seen.starts[-1]))
 
     def files(self) -> list[Path]:
         return [*self._work.glob("*.life")]
@@ -86,6 +110,8 @@ class Signatures:
         for file in self._work.glob("*.life"):
             life, crossing, _ = file.name.split(".")
             if crossing != handle.crossing and not self._in_run_folder:
+                continue
+            if self._is_adopted(file):
                 continue
             times = reads_in(file)
             known = lives.progress(handle.path, life) if times else None
