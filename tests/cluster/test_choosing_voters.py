@@ -145,6 +145,15 @@ def test_the_voter_that_joins_two_others_is_not_drained():
         assert bool(cluster.brokers.needs("m2")) == tunnelled
 
 
+def test_no_seat_is_moved_to_spread_the_voters_while_two_are_cut_apart():
+    cluster = Cluster("abac")
+    one, other = cluster.all[:2]
+    one.health = replace(one.health, cut_from=(other.holder.life,))
+    assert cluster.settle(5) == [*"aab"]
+    one.health = replace(one.health, cut_from=())
+    assert cluster.settle(5) == [*"abc"]
+
+
 def test_a_stop_does_not_wait_for_the_vote_of_a_voter_that_is_cut_off():
     cluster = Cluster("abc", stopping=True)
     cluster.mute = {"m1"}

@@ -1,4 +1,4 @@
-"""The link between the two voters that are not the coordinator is down."""
+"""The link between the two voters that are not the coordinator is down, and no step crosses it."""
 
 from gridlink import ConfigError
 from gridlink.client import admin

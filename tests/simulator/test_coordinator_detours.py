@@ -2,10 +2,14 @@
 
 import pytest
 
+from gridlink import ConfigError
+from gridlink.client import admin
+from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from gridlink.wire.sockets import SILENCE
 from tests.simulator import faults
 from tests.simulator.clock import sleep
+from tests.simulator.scenario import Scenario, component
 from tests.simulator.scripting import HOME, OCEAN, after, expect, one_way, play
 
 LONG = 1000
@@ -145,3 +149,26 @@ def test_nobody_digs_towards_a_seed_that_does_not_lead():
         assert m.WhoReaches in sent and m.TunnelToLeader not in sent
 
     play(long_run(), story)
+
+
+def test_the_coordinator_is_not_drained_while_it_alone_joins_the_other_voters():
+    """The simulator's store would outlive such a drain, which etcd does not."""
+    drained = []
+
+    def story(world):
+        after(world, OCEAN, "put", 3)
+        boss = leader(world)
+        cut(world, *sorted({*SEEDS} - {boss}), SILENCE + 15)
+        sleep(SILENCE + 10)
+        assert leader(world) == boss
+        with pytest.raises(ConfigError, match="cannot reach each other"):
+            admin.drain(world.folder, boss, timeout=10)
+        sleep(15)
+        admin.drain(world.folder, boss, timeout=10)
+        drained.append(boss)
+
+    components = {"ocean": component(3), "air": component(3, "ocean", delivery="direct")}
+    homes = {("ocean", r): f"b{r}" for r in range(3)} | {("air", r): f"b{r}" for r in range(3)}
+    spec = RunSpec(components=components, stalled=70.0)
+    play(Scenario(spec, homes, brokers=4, steps=300, pace=0.3), story)
+    assert drained

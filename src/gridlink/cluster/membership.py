@@ -8,6 +8,7 @@ import re
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import combinations
 from math import inf
 
 from msgspec import Struct
@@ -93,6 +94,12 @@ class Broker:
     """It may be silent for twice as long. Its shards would keep any other broker as busy."""
     tunnelled: bool = False
     """It is cut from the coordinator's machine. Members of etcd have no way round that."""
+
+    def is_cut_from(self, other: "Broker") -> bool:
+        """As far as either has noticed, which takes traffic between them."""
+        return (
+            other.holder.life in self.health.cut_from or self.holder.life in other.health.cut_from
+        )
 
 
 class Membership:
@@ -376,12 +383,20 @@ class Membership:
             )
         # A seed whose etcd member has no vote cannot keep the quorum.
         seeds = [self.by_name[card.name] for card in left if card.seed]
-        able = sum(seed.health.votes is not False and not seed.tunnelled for seed in seeds)
-        if self.known[name].card.seed and able < 2:
+        able = [seed for seed in seeds if seed.health.votes is not False and not seed.tunnelled]
+        if not self.known[name].card.seed:
+            return None
+        if len(able) < 2:
             return (
                 f"{name} is a seed, and without it fewer than two brokers could be the "
                 "coordinator. Start the other seeds first, and wait until `gridlink status` shows "
                 "that they vote."
+            )
+        if all(one.is_cut_from(other) for one, other in combinations(able, 2)):
+            return (
+                f"{name} is a seed, and {able[0].holder.name} and {able[1].holder.name} cannot "
+                "reach each other, so without it they could choose no coordinator. Mend that link "
+                "first."
             )
         return None
 

@@ -141,6 +141,8 @@ class Health(Struct, array_like=True):
     """It has had SIGTERM, and serves on for a moment so that the run can stop in good order."""
     cannot_vote: bool = False
     """It has a seat, and its member of etcd ends as often as it is started."""
+    cut_from: tuple[int, ...] = ()
+    """If it is a seed, the lives of the holders that it can only try by way of others."""
 
 
 def _waits(ranks: Iterable[RankReport]) -> list[Wait]:

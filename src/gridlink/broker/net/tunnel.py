@@ -82,6 +82,9 @@ class Tunnels:
     def in_doubt(self) -> bool:
         return bool(self._doubts or self._backlogs)
 
+    def cut_from(self) -> tuple[int, ...]:
+        return tuple(holder.life for holder, doubt in self._doubts.items() if doubt.tries)
+
     def tick(self) -> bool:
         """True if there is a new tunnel."""
         for peer, backlog in list(self._backlogs.items()):
