@@ -38,9 +38,10 @@ def _mark(handle: RunHandle, note: Path) -> Path:
     return note.with_suffix(f".{handle.inode}.inode")
 
 
-def known_folders(handle: RunHandle) -> list[Path]:
+def known_folders(handle: RunHandle, run: str = "*") -> list[Path]:
     """Any of them may be gone, or another run's by now."""
-    noted = (os.fsdecode(note.read_bytes()) for note in handle.path.glob(f"{_NOTES}/*/*.path"))
+    notes = handle.path.glob(f"{_NOTES}/*.{run}/*.path")
+    noted = (os.fsdecode(note.read_bytes()) for note in notes)
     return [StrictPath(handle.path, each) for each in sorted({"archive", *noted})]
 
 
