@@ -262,7 +262,7 @@ class Place:
     def _is_copy_of_owners(self, owner: Path, run: str) -> bool:
         """Whether that run's folder has the archive elsewhere, with all that it wrote here.
 
-        It has noted where, unless 0.6.0 wrote that. Or the two were copied or moved together.
+        It may have noted where. Or the two were copied or moved together.
         """
 
         def reach(out: Path) -> list[tuple[int, int]]:

@@ -61,8 +61,8 @@ class Signatures:
             _note_course(self._file(), course)
 
     def adopt(self, course: lives.Course) -> None:
-        """0.6.0's lives name no start. Those that the folder remembers are given the present one,
-        so that they stay valid should the machine ever come back with an older disk."""
+        """An earlier release's lives name no start. Those that the folder remembers are given the
+        present one, so that they stay valid if the machine ever comes back with an older disk."""
         for file in self.files():
             life = file.name.partition(".")[0]
             is_remembered = lives.noted_progress(self._handle.path, life) is not None
