@@ -16,10 +16,13 @@ file systems, and only if both numbers are known, so no live run's own folder is
 | --- | --- |
 | The change time of a file in the folder | `chmod -R`, or a backup by hard links, would shut a live run's folder out |
 | The folder's time of birth | Python has no `statx`, and NFS clients of one server differ in whether they give it |
+| NFS's own file handle, by `name_to_handle_at` | It has the generation, but also names the export, so a login node that mounts another would be shut out |
+| The token's inode too | A copy may be given that one again as well |
 
 **Cost.** One `ioctl` when a folder is asked for its run, and one more number in `run.json`.
 
 **Test.** `test_a_copy_that_is_given_its_originals_freed_inode_greets_no_run`, in tests/launch/test_folders_name_their_run.py, seen to fail without the fix.
 
 **Still open.** An NFS client is not told the generation, though its server may use an inode again. And a folder has none on record until this
-release has started it. The expected failure is in tests/known_issues/test_commands_and_backups.py.
+release has started it. The expected failure is in tests/known_issues/test_commands_and_backups.py. That for
+[the archive](a-copy-with-the-writers-inode-took-its-days.md) is in test_archives_out_of_reach.py.

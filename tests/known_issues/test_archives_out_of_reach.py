@@ -4,7 +4,11 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from gridlink import RunHandle, run_handle
+from gridlink.apps.archive.folders import has_written
+from gridlink.wire import identity
 from gridlink.wire.folder import RunFolder
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_follows_the_present_history import OCEAN, back_up
@@ -43,6 +47,26 @@ def test_so_does_that_of_a_backup_from_before_the_last_job_that_wrote_there(star
     back_up(run, tmp_path), guest_job(run, range(4, 8), "--out", out)
     rewind(restore(run, tmp_path), "2d")
     promised((left := days(out, "ocean_surface")) == [0, 1], left)
+
+
+@open_bug("links41/01")
+def test_a_copy_with_the_writers_freed_inode_has_not_written_where_inodes_have_no_generation(
+    start_run, tmp_path, monkeypatch
+):
+    """As on NFS. No test can make a file system use an inode again, so all folders have one."""
+
+    def home_at(path, nonce):
+        return replace(identity.home_at(path, nonce), inode=1, inode_generation=0)
+
+    guest_job(run := start_run(OCEAN, up=False), range(2), "--out", out := tmp_path / "out")
+    monkeypatch.setattr(run_handle, "home_at", home_at)
+    (mark,) = run.dir.glob("archive-folders/*/*.inode")
+    mark.rename(mark.with_name(f"{mark.name.partition('.')[0]}.{RunHandle(run.dir).inode}.inode"))
+    assert has_written(RunHandle(run.dir), out)
+    back_up(run, tmp_path)
+    promised(
+        not has_written(RunHandle(restore(run, tmp_path).dir), out), "a rewind would move days"
+    )
 
 
 @open_bug("clients40/09")

@@ -27,6 +27,14 @@ class Course(Struct, frozen=True):
     broken_off: dict[str, tuple[int, int]] = {}
     """What had been `reached` in each start that no stop has ended."""
 
+    def has_abandoned(self, start: str, seen: Sequence[str]) -> bool:
+        """`seen` are the starts that the records had in that one, or later.
+
+        They forget their oldest, but none after one that they still have.
+        """
+        is_lacking = start in seen and start not in self.starts
+        return is_lacking and bool({*seen[: seen.index(start)]} & {*self.starts})
+
 
 def begin_life(folder: Path, place: str) -> str:
     """Gives its name, which is empty if it may not write to the folder."""

@@ -32,9 +32,7 @@ def excesses(
             continue
         life, seen = file.name.partition(".")[0], course_seen(file)
         if (start := lives.start_of(life)) not in now.starts:
-            # The records forget their oldest starts, but none after one that they still have.
-            known = seen.starts if seen else ()
-            if start in known and {*known[: known.index(start)]} & {*now.starts}:
+            if seen and now.has_abandoned(start, seen.starts):
                 yield Excess(file, reads[0], True)
             continue
         # A life may outlast a cold start of the brokers.

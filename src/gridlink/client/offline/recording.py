@@ -14,12 +14,20 @@ from gridlink.client.getting.budgets import budgeted
 from gridlink.config.coupling import Coupling, couplings, gets_of
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.util.durable import sync_folder, write_whole
-from gridlink.util.lives import begin_life, is_abandoned, may_have_gone_on
+from gridlink.util.durable import make_folder, sync_folder, write_whole
+from gridlink.util.lives import (
+    Course,
+    begin_life,
+    has_start,
+    is_abandoned,
+    may_have_gone_on,
+    start_of,
+)
 from gridlink.wire.folder import RunFolder
 
 FORMAT = 2
 """Format 1 has a rank's frames in one file, from time 0 on. Its checksums know only the time."""
+_STARTS = ".starts"
 BY_UMASK = 0o666
 """A recording holds no secret, and somebody else may be the one to replay it."""
 
@@ -137,9 +145,30 @@ def sign_part(part: Path, folder: RunFolder) -> None:
         write_whole(part / f"{life}.life", b"", BY_UMASK)
 
 
-def is_disowned(part: Path, folder: RunFolder) -> bool:
+def is_disowned(part: Path, folder: RunFolder, course: Course | None) -> bool:
     lives = [file.stem for file in part.glob("*.life")]
-    return bool(lives) and all(is_abandoned(folder.path, _place(folder), life) for life in lives)
+    return bool(lives) and all(is_undone(part.parent, folder, course, life) for life in lives)
+
+
+def note_start(path: Path, course: Course | None) -> None:
+    """Where machines share no folder, a life may later be judged on another machine."""
+    if course and course.starts and not (note := path / _STARTS / course.starts[-1]).exists():
+        make_folder(note.parent)
+        write_whole(note, "\n".join(course.starts).encode(), BY_UMASK)
+
+
+def is_undone(path: Path, folder: RunFolder, course: Course | None, life: str) -> bool:
+    """Whether a restored backup has abandoned this life of the recording's."""
+    if is_abandoned(folder.path, _place(folder), life):
+        return True
+    start = start_of(life)
+    if not (course and course.starts and start) or has_start(folder.path, start):
+        return False
+    with suppress(FileNotFoundError):
+        seen = (path / _STARTS / start).read_text().split()
+        # Otherwise it has only come after this rank had asked.
+        return course.starts[-1] not in seen and course.has_abandoned(start, seen)
+    return False
 
 
 def _place(folder: RunFolder) -> str:

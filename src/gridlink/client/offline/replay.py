@@ -29,6 +29,7 @@ from gridlink.client.offline.recording import (
     adopt,
     follow_edits,
     is_disowned,
+    note_start,
     read_label,
     sign,
     write_label,
@@ -93,8 +94,8 @@ class RecordingLink(Link):
         """The inputs of which this life has recorded which cells have sources."""
         try:
             self._fence = fence_for(self, root, ".passes")
-            learn_starts(self)
-            self._signatures = TrackSignatures(self.folder)
+            self._course = learn_starts(self)
+            self._signatures = TrackSignatures(self.folder, self._course)
             self._write(self._fence.open)
             self._write(self._prepare)
         except BaseException as error:
@@ -105,11 +106,12 @@ class RecordingLink(Link):
         root, inputs = self._fence.root, gets_of(self.run.components, self.component)
         self._refuse_renamed_components(inputs)
         adopt(root, self.run_id)
+        note_start(root, self._course)
         if self.rank == 0:
             sign(root, self.folder)
         if self.rewinds or (root / "history").exists():
             take_back(root, inputs.values(), self.rewinds)
-        take_back_coverages(root, partial(is_disowned, folder=self.folder))
+        take_back_coverages(root, partial(is_disowned, folder=self.folder, course=self._course))
         follow_edits(root, self.run, partial(end_of_frames, root))
         for name, coupling in inputs.items():
             share = self._shares[coupling.input.grid]

@@ -12,12 +12,12 @@ from typing import NamedTuple
 import numpy as np
 
 from gridlink.client.frame import Frame
-from gridlink.client.offline.recording import BY_UMASK
+from gridlink.client.offline.recording import BY_UMASK, is_undone
 from gridlink.client.offline.recording_file import Track
 from gridlink.config.coupling import Coupling
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.exclusive import exclusively
-from gridlink.util.lives import begin_life, is_abandoned
+from gridlink.util.lives import Course, begin_life
 from gridlink.wire.folder import RunFolder
 
 
@@ -30,8 +30,9 @@ class _Stretch(NamedTuple):
 
 
 class TrackSignatures:
-    def __init__(self, folder: RunFolder) -> None:
+    def __init__(self, folder: RunFolder, course: Course | None) -> None:
         self._folder, self._place = folder, home.nonce if (home := folder.manifest().home) else ""
+        self._course = course
         self._life: str | None = None
         self._signed: set[Path] = set()
         self._followed: set[Path] = set()
@@ -81,6 +82,6 @@ class TrackSignatures:
         found, kept = set[_Stretch](), set[_Stretch]()
         for file in folder.glob("[!.]*.*.*.*.life"):
             track, first, writer, signer, _ = file.name.split(".")
-            is_gone = is_abandoned(self._folder.path, self._place, signer)
+            is_gone = is_undone(folder.parent, self._folder, self._course, signer)
             (found if is_gone else kept).add(_Stretch(track, first, writer))
         return found - kept
