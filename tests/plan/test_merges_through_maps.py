@@ -11,6 +11,7 @@ from gridlink.config.coupling import gets_of
 from gridlink.config.runfile import parse
 from gridlink.regrid.export import write_map
 from tests.plan.exchange import Exchange, bits, dealt
+from tests.plan.test_single_precision import KINDS
 from tests.runs.meanings import band
 
 RUN = """
@@ -64,5 +65,29 @@ def test_its_values_stay_the_maps_on_any_split(tmp_path, method):
     ]
     np.testing.assert_allclose(share, cover, atol=1e-12)
     assert np.ma.allclose(values, mapped) and values.count() == 24
+    split = Exchange(part, sea, air, dealt(sea, 7), dealt(air, 5, seed=1))
+    assert bits(split.read(put)) == bits(whole)
+
+
+def panels(*spans, parallels):
+    """Cells of 2°, between these longitudes and from 0° to 10° north."""
+    west = np.concatenate([np.arange(*span, 2.0) for span in spans])
+    lon, lat = (each.reshape(-1, 1) for each in np.meshgrid(west, np.arange(0.0, 10, 2)))
+    across, up = np.array([[0, 2, 2, 0], [0, 0, 2, 2]])
+    return Grid.polygons(lon + across, lat + up, parallels=parallels)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("parallels", [False, True])
+def test_a_place_that_two_panels_cover_counts_once(tmp_path, kind, parallels):
+    sea = panels((1, 15), (8, 22), parallels=parallels)
+    air = KINDS[kind](np.arange(0.0, 26, 5), np.array([2.0, 8, 13]), mask=None)
+    write_map(tmp_path / "map.nc", "distance", sea.cells(), air.cells(), 1)
+    part = gets_of(parse(RUN, tmp_path / "run.toml").components, "b")["in"].parts["sea"]
+    put = {"x": np.full(sea.size, 100.0)}
+    values, share = (whole := Exchange(part, sea, air).read(put))["x"]
+    np.testing.assert_allclose(values, 100)
+    np.testing.assert_allclose(share[1:4], 1, rtol=1e-12)
+    np.testing.assert_allclose(share, np.outer([1, 0.4], [0.8, 1, 1, 1, 0.4]).ravel(), atol=1 / 32)
     split = Exchange(part, sea, air, dealt(sea, 7), dealt(air, 5, seed=1))
     assert bits(split.read(put)) == bits(whole)

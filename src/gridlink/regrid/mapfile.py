@@ -34,6 +34,7 @@ from gridlink.regrid.map_grids import (
 from gridlink.regrid.overlaps import TWICE
 from gridlink.regrid.rows import Rows, collect
 from gridlink.regrid.strays import uncovered
+from gridlink.regrid.union import covered_once
 from gridlink.regrid.weights import weights
 
 log = logging.getLogger(__name__)
@@ -229,14 +230,16 @@ def with_shares_of_area(
     says that it masks neither side there. `source` must hold every cell that overlaps `target`.
     """
     overlaps = weights("conservative", source, target, rounding=0)
-    shares, totals, cell = overlaps.sums(), rows.sums(), rows.targets()
+    shares, totals, cell = covered_once(overlaps, source, target), rows.sums(), rows.targets()
     is_cut = abs(shares - totals)[cell] > _WHOLE
     weight = np.where(is_cut, rows.weights * (shares[cell] / totals[cell]), rows.weights)
     with open_file(path) as file:
         is_open = _is_unmasked(file, "target", target) & (side_of(file, "source").mask in file)
     lacks = (is_open & (np.diff(rows.starts) == 0))[overlaps.targets()]
     own = (each[weight != 0] for each in (cell, rows.sources, weight))
-    added = (each[lacks] for each in (overlaps.targets(), overlaps.sources, overlaps.weights))
+    row = overlaps.targets()
+    once = overlaps.weights * (shares[row] / overlaps.sums()[row])
+    added = (each[lacks] for each in (row, overlaps.sources, once))
     return collect(len(rows), *map(np.append, own, added))
 
 
