@@ -196,18 +196,28 @@ runpy.run_module("gridlink", run_name="__main__")
 """
 
 
-def test_after_a_rewind_a_mask_widens_for_records_that_its_sample_missed(tmp_path):
+SECOND_RANK_IS_LATE = """
+import os, pathlib, time
+log = pathlib.Path(os.environ["GRIDLINK_RUN"], "logs/files.0.log")
+while os.environ["GRIDLINK_RANK"] == "1" and not (log.exists() and "joined" in log.read_text()):
+    time.sleep(0.05)
+"""
+
+
+@pytest.mark.parametrize("before", ["", SECOND_RANK_IS_LATE], ids=["together", "one rank late"])
+def test_after_a_rewind_a_mask_widens_for_records_that_its_sample_missed(tmp_path, before):
     values = np.ones((32, 2, 4))
     values[:, 0], values[2, 0, 0], values[6, 0, 3] = np.nan, 2, 3
     paths = saved([dataset(values, days=range(32))], tmp_path)
     reader = model(tmp_path, 'checkpoint_every = "1d"\n[storage]\nkeep_checkpoints = 20')
-    (tmp_path / "sampling.py").write_text(SMALL_SAMPLES)
+    (tmp_path / "sampling.py").write_text(before + SMALL_SAMPLES)
     files, program = [*paths, "--until 7d"], f"{sys.executable} sampling.py stand-in"
     whole = job(tmp_path, "whole", files, reader)
     refused = job(tmp_path, "sampled", files, reader, program)
     assert refused.returncode == 1 and "records that were sampled" in refused.stderr
     command = gridlink_command("rewind", "--dir", tmp_path / "sampled", "--to", "0")
     subprocess.run(command, check=True)
+    (tmp_path / "sampling.py").write_text(SMALL_SAMPLES)
     done = job(tmp_path, "sampled", files, reader, program)
     assert (whole.returncode, done.returncode) == (0, 0), done.stderr
     assert reads_in(done.stdout) == reads_in(whole.stdout)

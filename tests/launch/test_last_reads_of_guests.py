@@ -1,6 +1,7 @@
 """A stop drops the guests, so a job lets them read what its models have put."""
 
 from contextlib import suppress
+from itertools import count
 
 import pytest
 
@@ -124,6 +125,7 @@ def test_one_that_keeps_dying_and_makes_no_read_is_dropped(start_run, monkeypatc
 
     looks, last_reads = [0], LastReads(run.folder, 2)
     monkeypatch.setattr(admin, "status", just_killed)
+    monkeypatch.setattr(last_reads._clock, "now", count(step=0.1).__next__)  # Looks may be slow.
     wait_until(lambda: not last_reads.are_due())
     assert command.alive and looks[0] > 3
     link.close()
