@@ -22,7 +22,8 @@ from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel, Received, Refused
 from gridlink.wire.messages import Hello, Message
 
-_MAGIC = b"\0gridlnk"
+_MAGIC = b"\0gridlnk".ljust(128, b"\xff")
+"""An `mpirun` may have a dead broker's port. It waits for a whole header, and refuses this one."""
 _ADDRESS, _LIFE, _NONCE, _PROOF = 6, 16, 16, 32
 _KNOCK = len(_MAGIC) + _ADDRESS + _NONCE + _PROOF
 _ANSWERED = _KNOCK + _ADDRESS + _LIFE + _NONCE + _PROOF
