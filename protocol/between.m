@@ -5,7 +5,7 @@
 
 type Flaw: enum {
   none, position_unawaited, put_before_position, past_by_puts, release_by_ask, credit_by_reads,
-  cut_before_position
+  cut_before_position, detach_unawaited
 };
 
 const FLAW: none; STEPS: 9; PERIOD: 3; CUT: 4; DEPTH: 4; SYNCED: true;
@@ -18,7 +18,7 @@ type
 
 var
   clock, next: Time;                 -- the model's next get, and the rank's next read
-  told, asked, has_cut, crashed: boolean;
+  told, asked, has_cut, crashed, detached: boolean;
   log: array [0..DEPTH] of Entry;    -- the calls that have no answer yet
   near, safe: Cursor;
   floor: Time;                       -- the producer has released the reads before this one
@@ -28,7 +28,7 @@ function before(a: Time): Time; begin return a > 0 ? a - 1 : 0; end;
 function last_needed(t: Time): Time; begin return PERIOD = 1 ? t : t / PERIOD + 1; end;
 function awaits(kind: Kind): boolean; begin return exists i: 0..DEPTH do log[i].kind = kind end; end;
 function may_get(): boolean; begin
-  return !crashed & clock < STEPS & (clock < CUT | has_cut) & log[DEPTH].kind = EMPTY;
+  return !crashed & !detached & clock < STEPS & (clock < CUT | has_cut) & log[DEPTH].kind = EMPTY;
 end;
 function is_placed(): boolean; begin return !awaits(POSITION) | FLAW = position_unawaited; end;
 
@@ -55,7 +55,7 @@ end;
 
 startstate begin
   clear log; clear near; clear safe; clock := 0; next := 0; floor := 0;
-  told := true; asked := false; has_cut := false; crashed := false;
+  told := true; asked := false; has_cut := false; crashed := false; detached := false;
 end;
 
 rule "the rank tells its position" !crashed & !told & log[DEPTH].kind = EMPTY ==>
@@ -76,6 +76,11 @@ begin clock := clock + 1; told := PERIOD = 1; end;
 rule "the cut is complete"
   !crashed & clock = CUT & log[0].kind = EMPTY & (told | FLAW = cut_before_position)
 ==> begin has_cut := true; end;
+
+rule "the rank's detach is recorded"
+  !crashed & !detached & (PERIOD > 1 | next = clock)  -- A get that is broken off takes its read back.
+  & ((told & log[0].kind = EMPTY) | FLAW = detach_unawaited)
+==> begin detached := true; end;
 
 rule "near applies an entry" !crashed ==> begin
   for i: 0..DEPTH do
@@ -99,6 +104,7 @@ ruleset from_near: boolean do
   rule "the rank dies, and a new life joins" !crashed ==> var c: Cursor; begin
     if from_near then c := near; else c := safe; end;
     assert PERIOD = 1 | c.position + 1 >= clock "next_time repeats more than one read";
+    assert !detached | (PERIOD = 1 ? c.unread : c.position) = clock "a detached rank is told where it stopped";
     assert !has_cut | is_past(c) | floor <= CUT / PERIOD "what a restart at the cut needs is kept";
     assert has_cut | !is_past(c) "a model that stopped at the cut is refused";
     if has_cut then                  -- The run goes back.

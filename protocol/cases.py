@@ -291,6 +291,7 @@ CASES = [
     flaw("between", "release_by_ask", RELEASED, "PERIOD=1"),
     flaw("between", "credit_by_reads", "leaves the room"),
     flaw("between", "cut_before_position", "leaves the room"),
+    flaw("between", "detach_unawaited", "where it stopped", "PERIOD=1"),
     # Rule 28
     Case("ahead", "ahead", "BY_ITSELF=true"),
     Case("ahead", "ahead_by_command", "BY_ITSELF=false"),

@@ -214,7 +214,14 @@ class CursorReporter:
             self.watched[rank].segment.words.close(self.word)
 
     def forget_segments(self) -> None:
-        """The input is gone. Their files must not stay open until a garbage collection."""
+        """The input is gone, and its words are closed. The cursors keep what those say.
+
+        Their files must not stay open until a garbage collection.
+        """
+        consumer = self._coupling.consumer
+        for rank in self.watched.keys() & self._epoch.state.members.get(consumer, {}).keys():
+            self.members[rank].cursors[self._coupling.name] = self._with_words(rank)
+            self._epoch.store.changes.touch(consumer, rank)
         self.watched.clear()
 
     def _unreturned(self, rank: int) -> int | None:

@@ -57,6 +57,7 @@ class ReadCursor:
         self.finished = joined.finished.get(name, 0)
         self.skipped_to = 0
         self._detached = name not in joined.inputs
+        self._ended_at = joined.ended.get(name, first)
         self._begin = guest_begin or 0
         self._may_have_gaps = guest_begin is not None or joined.resumed
         """Whether reads after `unread` may have been released."""
@@ -117,7 +118,7 @@ class ReadCursor:
             return self.next
         if self._may_have_gaps and (oldest := self._oldest(inf)) > self._unread:
             self.skip_to(oldest)
-        return self._unread
+        return max(self._unread, self._ended_at)
 
     def can_repeat(self, time: int) -> bool:
         """Whether that is the last read of an earlier life, and is still kept."""
@@ -230,6 +231,10 @@ class ReadCursor:
     def tell(self, unread: int, notes: bool = False, early: bool = False) -> PendingCall[m.Okay]:
         told = m.ReadDone(self._name, unread, notes, early=early, sure=self._has_returned())
         return self._session.submit(told, m.Okay)
+
+    def tell_last(self) -> PendingCall[m.Okay] | None:
+        """Before a detach, after which the holders hear of no read."""
+        return None if self.next is None else self.tell(self.next, early=self.is_initial)
 
     def tell_receipt(self) -> None:
         if self._unseen and self.next is not None and self._has_returned():
