@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.placement import START_AGAIN
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo
@@ -24,6 +25,8 @@ from gridlink.wire.report import Failure
 
 log = logging.getLogger(__name__)
 
+REPEATABLE = "Every component can repeat those steps."
+"""It ends the verdict on a stop that has only lost holders. Launchers then ask for a next job."""
 _MOVE_TICKS = 150
 """How long a stop waits for shards to get two sound holders."""
 _MOST_MOVES = 4
@@ -166,7 +169,7 @@ class Stopping:
                 "seeds' disks."
             )
             self.failure = Failure("NotSaved", text)
-        if text := self._uncompared():
+        if text := self._uncompared() or self._repeatable({*unsaved, *unseen}):
             self.failure = Failure(
                 "NotSaved", f"{self.failure.text} {text}" if self.failure else text
             )
@@ -174,6 +177,20 @@ class Stopping:
             self.over, self.failure = False, None
         elif not self.failure:
             self._publish("run", replace(run, saved_in=run.generation))
+
+    def _repeatable(self, uncopied: set[str]) -> str:
+        """Not if a living broker's disk has failed, or the user has to restore or rewind."""
+        run, placements = self._view.spec, self._view.placements
+
+        def is_mended(placement: Placement) -> bool:
+            if not placement.lost:
+                return not any(map(self._brokers.alive, placement.complete))
+            _, can_go_back, and_then = placement.lost.partition(START_AGAIN)
+            return bool(can_go_back) and (run.rewinds_by_itself or not and_then)
+
+        struck = [each for shard, each in placements.items() if each.lost or shard in uncopied]
+        can_restart = all(spec.command and spec.can_restart for spec in run.components.values())
+        return REPEATABLE if struck and can_restart and all(map(is_mended, struck)) else ""
 
     def _uncompared(self) -> str:
         for name, spec in self._view.spec.components.items() if self.untold else ():

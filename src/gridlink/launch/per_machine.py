@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from gridlink.client import admin
 from gridlink.cluster.metadata import COMMON
 from gridlink.config.shares import ranks_of_share
+from gridlink.cluster.stopping import REPEATABLE
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, RunStopped, Timeout
@@ -113,7 +114,7 @@ def stand_by(
         if not finished:
             raise (MachineLost if end.lost else RunStopped)(_UNFINISHED)
         if end.unsaved:
-            raise end.unsaved
+            raise MachineLost(str(end.unsaved)) if REPEATABLE in str(end.unsaved) else end.unsaved
         if length and cut is None:
             raise RunStopped("This spare came too late to hear whether a next job is wanted.")
         return cut or 0

@@ -57,6 +57,7 @@ def command(
     """Run one broker in the foreground, for a launcher that runs one on each machine."""
     import socket
 
+    from gridlink.cluster.stopping import REPEATABLE
     from gridlink.config.runfile import load
     from gridlink.errors import GridlinkError
     from gridlink.launch import broker_setup, supervisor
@@ -111,7 +112,7 @@ def command(
                 launcher, cwd=run_file.parent, restarts=restarts, echo=echo, length=length
             )
         except GridlinkError as error:
-            if not launcher.has_lost_machine:
+            if not (launcher.has_lost_machine or REPEATABLE in str(error)):
                 raise
             status = supervisor.leave_to_next_job(MachineLost(str(error)))
         if status == supervisor.OUT_OF_TIME:
