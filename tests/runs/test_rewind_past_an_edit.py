@@ -129,3 +129,14 @@ def test_so_it_does_when_inexact_models_go_back_by_themselves(tmp_path):
     days = sorted(variables(run.dir).items())
     assert ["".join(fields) for _, fields in days] == ["x"] * 6 + ["xy"] * 4
     require_one_version(run, 11, run.dir)
+
+
+def test_a_branch_says_where_components_begin_by_the_run_file_that_it_gets(story):
+    run = story(text(OUTPUT, '["x"]', more=KEPT), up=False)
+    ocean, air = run.up().link("ocean"), run.link("air")
+    for t in range(0, 80, 10):
+        steps(ocean, t), air.due("ocean", t) and air.get("ocean", t)
+    ocean.checkpoint(80), ocean.close(), air.close(), run.down()
+    edit(run, source()).up().down()
+    said = cli("branch", run.path / "child", "--dir", run.dir, "--to", 40).stdout
+    assert 'air gets "ocean" again from t=60' in said and "air begins" not in said, said

@@ -98,10 +98,10 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
         parent.identify()  # It refuses a disk of another run.
         stored_run = StoredRun(parent)
         cut = _choose(stored_run, wanted)
-        lines = account(stored_run.view, cut)
-        if not (earlier := holder_of(stored_run, cut)):
+        source = (earlier := holder_of(stored_run, cut)) or stored_run
+        lines = account(source.view, cut)
+        if not earlier:
             stored_run.rewind(cut)
-        source = earlier or stored_run
         try:
             shutil.rmtree(draft.path, ignore_errors=True)
             if place.exists():  # The draft replaces it, with its mode, group and attributes.
