@@ -59,6 +59,31 @@ def test_so_does_a_loss_after_the_run_has_stopped(at_step_6, submit):
     assert was_requeued(run)
 
 
+def test_so_does_a_quick_reboot_which_leaves_only_slurmd(at_step_6, submit):
+    steer = f"""{AT_STEP_6}
+        for pid in $(ip netns pids node1); do
+            grep -Eqsx 'slurmd|unshare|bash' /proc/$pid/comm || job="$job $pid"
+        done
+        kill -STOP $job; kill -KILL $job
+        {VERDICT}
+    """
+    submit(run := at_step_6(lost="6s"), no_kill=True, steer=steer).result()
+    assert was_requeued(run)
+
+
+def test_a_script_goes_on_though_its_run_was_killed(at_step_6, submit):
+    """It works for over three times as long as the witnesses take to miss a script."""
+    work = "sed -i '/^status=/a sleep 30; touch worked; exit 0' chain.sbatch;"
+    steer = f"""{AT_STEP_6}
+        for pid in $(ip netns pids node1); do
+            tr '\\0' ' ' < /proc/$pid/cmdline | grep -q 'gridlink run ' && kill -KILL $pid
+        done
+        {VERDICT}
+    """
+    submit(run := at_step_6(lost="6s"), no_kill=True, within=work, steer=steer).result()
+    assert (run.path / "worked").exists() and not was_requeued(run)
+
+
 @pytest.mark.parametrize(
     "options",
     ["", "--full", "--batch", "-s TERM", "-s TERM --full", "-s TERM --batch", "-s KILL --batch"],

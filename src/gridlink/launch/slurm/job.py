@@ -158,6 +158,11 @@ class Job:
         """A job that ends gives each node back once its slurmd has seen the last process go."""
         return self.nodes[0] in _hostnames(_ask(*self._squeue, "--format=%N")[0])
 
+    def shows_script(self) -> bool:
+        """Whether the first node's slurmd lists the batch step. Some sites' never does."""
+        step = f"--jobs={os.environ['SLURM_JOB_ID']}.batch"
+        return bool(_ask("sstat", "--noheader", "--pidformat", step, answers=False))
+
     def standing(self) -> Standing:
         fields = "--Format=state:20,batchflag:5,restartcnt:10,requeue:5,reason:40;,exit_code:12"
         said, _, code = " ".join(_ask(*self._squeue, fields)).partition(";")

@@ -97,6 +97,9 @@ class FirstNode:
     def watch(self) -> None:
         """Long after the run, when the script does other work, only Slurm's word counts."""
         supervised = asked = time.monotonic()
+        can_see_script = False
+        with suppress(GridlinkError, OSError):
+            can_see_script = self._job.shows_script()
         while True:
             time.sleep(_KNOCK_SECONDS)
             with suppress(GridlinkError, OSError):
@@ -106,7 +109,9 @@ class FirstNode:
                         self._requeue()
                 if locks.supervised(self._folder):
                     supervised = now
-                if now - supervised < _SHUTDOWN and self._is_off() and self._is_gone():
+                if now - supervised < _SHUTDOWN and (
+                    (self._is_off() and self._is_gone()) or (can_see_script and self._is_back())
+                ):
                     self._requeue()
 
     def see_off(self) -> bool:
@@ -143,6 +148,20 @@ class FirstNode:
     def _is_off(self) -> bool:
         """With no supervisor to answer for it, a short silence must not be enough."""
         return all(is_silent(self._manifest.outer_seed, _KNOCK_SECONDS) for _ in self._knocks())
+
+    def _is_back(self) -> bool:
+        """From a reboot so early in the job that Slurm has not missed the script.
+
+        A script that outlives its `gridlink run` is still listed, and one that has ended ends the
+        job.
+        """
+        for _ in self._knocks():
+            if locks.supervised(self._folder) or self._folder.stopped_file.exists():
+                return False
+            if not _accepts(self._job.first_node()[1]) or self._job.shows_script():
+                return False
+            time.sleep(_KNOCK_SECONDS)
+        return self._job.standing().is_running
 
     def _is_gone(self) -> bool:
         """It may be this node that is cut off, so the supervisor is asked by way of the folder."""
