@@ -16,8 +16,8 @@ from msgspec.structs import replace
 
 from gridlink.client import admin
 from gridlink.cluster.metadata import COMMON
-from gridlink.config.shares import ranks_of_share
 from gridlink.cluster.stopping import REPEATABLE
+from gridlink.config.shares import ranks_of_share
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, RunStopped, Timeout
