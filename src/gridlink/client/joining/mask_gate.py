@@ -23,6 +23,11 @@ def note_masks(folder: RunFolder, component: str) -> None:
     _note(folder, component).touch()
 
 
+def has_noted_masks(folder: RunFolder, component: str) -> bool:
+    """If so, it is a stand-in, or its first rank has not joined since it was one."""
+    return _note(folder, component).exists()
+
+
 def lacks_notes(folder: RunFolder) -> bool:
     """It must be asked before the brokers start. Their start says what is wrong with a folder."""
     with suppress(GridlinkError, OSError):
