@@ -202,10 +202,21 @@ log = pathlib.Path(os.environ["GRIDLINK_RUN"], "logs/files.0.log")
 while os.environ["GRIDLINK_RANK"] == "1" and not (log.exists() and "joined" in log.read_text()):
     time.sleep(0.05)
 """
+ROLE_IS_UNDONE = """
+from gridlink.apps import stand_in
+def declare(handle, component, real=stand_in._declare):
+    (handle.path / "widen").exists() or real(handle, component)
+stand_in._declare = declare
+"""
+"""As when the first rank's refused join comes between another's declaration and its exit."""
 
 
-@pytest.mark.parametrize("before", ["", SECOND_RANK_IS_LATE], ids=["together", "one rank late"])
-def test_after_a_rewind_a_mask_widens_for_records_that_its_sample_missed(tmp_path, before):
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [("", ""), (SECOND_RANK_IS_LATE, ""), ("", ROLE_IS_UNDONE)],
+    ids=["together", "one rank late", "role undone"],
+)
+def test_after_a_rewind_a_mask_widens_for_records_that_its_sample_missed(tmp_path, before, after):
     values = np.ones((32, 2, 4))
     values[:, 0], values[2, 0, 0], values[6, 0, 3] = np.nan, 2, 3
     paths = saved([dataset(values, days=range(32))], tmp_path)
@@ -217,7 +228,7 @@ def test_after_a_rewind_a_mask_widens_for_records_that_its_sample_missed(tmp_pat
     assert refused.returncode == 1 and "records that were sampled" in refused.stderr
     command = gridlink_command("rewind", "--dir", tmp_path / "sampled", "--to", "0")
     subprocess.run(command, check=True)
-    (tmp_path / "sampling.py").write_text(SMALL_SAMPLES)
+    (tmp_path / "sampling.py").write_text(after + SMALL_SAMPLES)
     done = job(tmp_path, "sampled", files, reader, program)
     assert (whole.returncode, done.returncode) == (0, 0), done.stderr
     assert reads_in(done.stdout) == reads_in(whole.stdout)
