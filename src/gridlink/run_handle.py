@@ -216,6 +216,12 @@ class RunHandle:
         """The status that was saved when the run stopped."""
         return admin.last_status(self._folder)
 
+    def last_detached(self) -> set[str]:
+        """The components that were detached as the run stopped, even where no status was kept."""
+        if (noted := stop_note.read(self._folder).detached) is not None:
+            return set(noted)
+        return {each.name for each in self.last_status().components if each.detached}
+
     def stored_rewinds(self) -> tuple[int, ...]:
         """A stopped run's, which `last_status` may lack. Empty if the folder has no records."""
         store = self._folder.store_file

@@ -258,3 +258,20 @@ def test_which_reads_of_another_machines_life_are_in_question(tmp_path, seen, no
     handle = SimpleNamespace(path=tmp_path, folder_id="own")
     coupling = SimpleNamespace(first_abandoned=lambda cut: cut + 1)
     assert [each.first for each in excesses(handle, [signature], now, coupling, True)] == firsts
+
+
+def test_a_detached_archivers_days_are_taken_back_where_no_status_was_kept(start_run):
+    archived_job(run := start_run(MEANS, up=False), range(4))
+    job = Job(run)
+    admin.detach(job.folder, "archiver", PATIENCE)
+    assert cli("rewind", "--dir", job.folder.path, "--to", "2d").returncode == 0
+    with taking_back(RunHandle(run.path / "disk3")):
+        job.stop()
+    assert days(run.path / "out", "sea") == [0, 1]
+
+
+def test_a_plain_broker_takes_back_a_guests_days_as_it_ends(start_run):
+    guest_job(job := Job(run := start_run(OCEAN, up=False)), range(4))
+    assert cli("rewind", "--dir", job.folder.path, "--to", "2d").returncode == 0
+    job.stop()
+    assert days(run.path / "out", "ocean_surface") == [0, 1]

@@ -92,6 +92,20 @@ def test_a_copy_that_is_given_its_originals_freed_inode_greets_no_run(start_run)
     assert copy.run_id() == copy.manifest().identity.run
 
 
+def test_nor_is_such_a_copy_the_original_of_a_restored_backup(start_run):
+    """As above. The spare copy was made after the run's folder had been removed."""
+    run = start_run(pair())
+    run.down()
+    manifest = run.folder.manifest()
+    run.dir.rename(removed := run.path / "removed")
+    for place in (spare := run.path / "spare"), run.dir:
+        shutil.copytree(removed, place, ignore=_sockets)
+        home = replace(manifest.home, inode=spare.stat().st_ino)
+        RunFolder(place).write_manifest(replace(manifest, home=home))
+    shutil.rmtree(removed)
+    assert RunFolder(run.dir).identify()[0] == manifest.identity
+
+
 def test_a_call_that_is_made_before_a_restored_folder_has_started_is_answered_once_it_has(old):
     (folder := old.path / "disk0").rename(aside := old.path / "aside")
     shutil.copytree(aside, folder, ignore=_sockets)

@@ -27,6 +27,7 @@ from gridlink.broker.storage.ack_mark import MarkFiles
 from gridlink.broker.storage.kept_records import RecordsFile
 from gridlink.broker.storage.own_disk import OwnDisk
 from gridlink.cluster.changeover import are_all_agreed
+from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.store.embedded_etcd.seat import Seat
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError
@@ -42,7 +43,6 @@ from gridlink.wire.identity import Identity
 from gridlink.wire.inbox import Inbox
 from gridlink.wire.lines import Writer
 from gridlink.wire.messages import PROTOCOL, Hello, Message
-from gridlink.wire.records import RunRecord
 from gridlink.wire.shared_memory import SharedMemory
 
 log = logging.getLogger(__name__)
@@ -72,7 +72,7 @@ def serve(
     command: str = "",
     terms: Mapping[str, str] | None = None,
     grace: float = 0.0,
-) -> RunRecord:
+) -> ClusterMetadata:
     """Be a broker until the run stops or SIGTERM comes, and give what it last knew of the run.
 
     It also leaves as soon as `why_leave` gives a reason. After SIGTERM it serves on for `grace`.
@@ -125,7 +125,7 @@ def serve(
             server.close()
     if server.node.refusal:
         raise ConfigError(f"Broker {name} is refused: {server.node.refusal}")
-    return server.node.view.run
+    return server.node.view
 
 
 def _tune_process() -> None:

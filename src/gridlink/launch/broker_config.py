@@ -77,7 +77,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
             claimed()
             if store := self._store(folder):
                 cleanup.callback(store.close)
-            run = serve(
+            view = serve(
                 folder,
                 self.name,
                 machine=self.machine,
@@ -94,8 +94,9 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
                 ended=ended,
                 grace=self.grace,
             )
+            run = view.run
             if run.stopping and not self.shared_host:  # `down` may have been given another folder.
-                stop_note.write(folder, stop_note.of(run))
+                stop_note.write(folder, stop_note.of(run, view.components))
             if self.keeper and not run.stopping:  # A keeper restarts only a broker that fails.
                 raise GridlinkError(f"Broker {self.name} was ended before its run had stopped.")
 

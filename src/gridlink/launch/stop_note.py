@@ -1,5 +1,6 @@
 """How the last job on this machine ended, as its folder's `stopped` file has it."""
 
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -8,7 +9,7 @@ from msgspec import Struct
 
 from gridlink.util.durable import write_whole
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.records import RunRecord
+from gridlink.wire.records import ComponentRecord, RunRecord
 
 
 class StopNote(Struct, frozen=True, kw_only=True):
@@ -28,9 +29,11 @@ class StopNote(Struct, frozen=True, kw_only=True):
     generation: int = 0
     rewinds: tuple[int, ...] | None = None
     """The run's, as this machine's broker knew them in that `generation`."""
+    detached: tuple[str, ...] | None = None
+    """The components that were, then."""
 
 
-def of(run: RunRecord) -> StopNote:
+def of(run: RunRecord, components: Mapping[str, ComponentRecord]) -> StopNote:
     saved = run.saved_in == run.generation
     return StopNote(
         saved=saved,
@@ -40,6 +43,7 @@ def of(run: RunRecord) -> StopNote:
         cut_short=run.cut_short,
         generation=run.generation,
         rewinds=run.rewinds,
+        detached=tuple(name for name, each in components.items() if each.detached),
     )
 
 

@@ -76,6 +76,12 @@ def _inode_generation(path: Path) -> int:
     return 0
 
 
+def _has_other_generation(path: Path, home: Home) -> bool:
+    """If so, it is another folder even if it has that inode."""
+    generations = {home.inode_generation, _inode_generation(path)} - {0}
+    return len(generations) == 2 and bool(_count_on(_LOCAL, path))
+
+
 def was_rewritten(path: Path, home: Home) -> bool:
     """Whether it has another name and inode on the same file system, which no rename gives."""
     now = home_at(path, home.nonce)
@@ -87,8 +93,7 @@ def is_unstarted(path: Path, home: Home) -> bool:
     is_new = path.stat().st_ino != home.inode  # Only then is a search worth it.
     if is_new and _count_on(_STEADY, path):
         return True
-    generations = {home.inode_generation, _inode_generation(path)} - {0}
-    if len(generations) == 2 and _count_on(_LOCAL, path):
+    if _has_other_generation(path, home):
         return True
     return was_rewritten(path, home) or bool(original_of(path, home, search=is_new))
 
@@ -119,7 +124,7 @@ def original_of(path: Path, home: Home, search: bool = False) -> Path | None:
         with suppress(OSError, ValueError, RecursionError, msgspec.DecodeError):
             theirs = _home_of(place)
             at_home = theirs.nonce == home.nonce and theirs.inode == place.stat().st_ino
-            if at_home and not _same_folder(place, path):
+            if at_home and not (_has_other_generation(place, theirs) or _same_folder(place, path)):
                 return place
     return None
 

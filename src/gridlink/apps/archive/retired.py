@@ -112,7 +112,7 @@ def _detached(handle: RunHandle) -> set[str]:
     """The components that will never read again, as far as a stopped run tells."""
     with suppress(ConfigError):
         if handle.stopped:
-            return {each.name for each in handle.last_status().components if each.detached}
+            return handle.last_detached()
     return set()
 
 

@@ -1,0 +1,15 @@
+# A spare copy with the freed inode passed for a restored run's original
+
+`tools50/04`
+
+**Found by** an independent tester (a model) of the operator's tools. It is [`links41/01`](links41-01-a-copy-with-its-originals-old-inode.md)'s kind.
+
+**How it showed.** A run's folder was removed, its backup was copied once beside it, and then restored. The restored run became a copy, and was refused its archive.
+
+**Cause.** ext4 had given the spare the freed inode, and the search for an original went by the inode alone.
+
+**Fix.** It heeds the inode's generation too. So it stays open where `links41/01` does: on NFS, and for a backup by 0.6.0.
+
+**Cost.** One `ioctl`, if such a folder is found.
+
+**Test.** `test_nor_is_such_a_copy_the_original_of_a_restored_backup`, in tests/launch/test_folders_name_their_run.py, seen to fail without the fix.
