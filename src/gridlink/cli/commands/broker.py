@@ -121,10 +121,10 @@ def command(
             chain.count_whole_job(place)
         return status
 
-    while share:
-        from gridlink import RunHandle
-        from gridlink.cli.abandoned_files import taking_back
+    from gridlink import RunHandle
+    from gridlink.cli.abandoned_files import taking_back
 
+    while share:
         try:
             with taking_back(RunHandle(place)):
                 status = run_share()
@@ -134,4 +134,5 @@ def command(
             status = supervisor.leave_to_next_job(error)
         raise typer.Exit(supervisor.OUT_OF_TIME if status == supervisor.AT_CUT else status)
     log_as_broker(place.log_file(config.name))
-    config.serve(place)
+    with taking_back(RunHandle(place)):
+        config.serve(place)
