@@ -10,6 +10,6 @@
 
 **Fix.** Every `gridlink broker` does.
 
-**Cost.** A plain broker looks for its folder's archives as it ends, and imports `RunHandle` as it starts.
+**Cost.** A plain broker looks for its folder's archives as it ends, and imports `RunHandle` as it starts: 0.11 s and 15 MB, in one local timing.
 
 **Test.** `test_a_plain_broker_takes_back_a_guests_days_as_it_ends`, in tests/launch/test_archives_of_machines_apart.py, seen to fail without the fix.
