@@ -180,7 +180,10 @@ class Stopping:
 
     def _repeatable(self, uncopied: set[str]) -> str:
         """Not if a living broker's disk has failed, or the user has to restore or rewind."""
-        run, placements = self._view.spec, self._view.placements
+        placements = self._view.placements.items()
+        if not (struck := [each for shard, each in placements if each.lost or shard in uncopied]):
+            return ""
+        run = self._view.spec
 
         def is_mended(placement: Placement) -> bool:
             if not placement.lost:
@@ -188,9 +191,8 @@ class Stopping:
             _, can_go_back, and_then = placement.lost.partition(START_AGAIN)
             return bool(can_go_back) and (run.rewinds_by_itself or not and_then)
 
-        struck = [each for shard, each in placements.items() if each.lost or shard in uncopied]
         can_restart = all(spec.command and spec.can_restart for spec in run.components.values())
-        return REPEATABLE if struck and can_restart and all(map(is_mended, struck)) else ""
+        return REPEATABLE if can_restart and all(map(is_mended, struck)) else ""
 
     def _uncompared(self) -> str:
         for name, spec in self._view.spec.components.items() if self.untold else ():
