@@ -2,8 +2,9 @@
 
 Each note says how a bug showed, its cause, and its fix. [Known issues](../../README.md#known-issues) lists those that are open.
 
+- [A branch told where components begin by an edit that it does not have](a-branch-told-restart-times-by-a-later-edit.md)
 - [A broker that was killed during the start ended the job](a-broker-killed-during-the-start-ended-the-job.md)
-- [A broker stamps its disk in the old place of a folder that has just moved (open)](a-broker-stamps-the-old-place-of-a-moved-folder.md)
+- [A broker stamped its disk in the old place of a folder that had just moved](a-broker-stamps-the-old-place-of-a-moved-folder.md)
 - [A call failed before `lost` had passed, after its shard had moved](a-call-failed-early-after-moves.md)
 - [A call went on after a signal's handler had closed its link](a-call-went-on-after-a-handler-had-closed-its-link.md)
 - [After a rewind, a checkpoint asked for a get from before the cut](a-checkpoint-before-the-first-get-between-puts.md)
@@ -20,16 +21,20 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A get spun for ever at the limit of open files](a-get-spun-at-the-limit-of-open-files.md)
 - [A get that raised had already filled its arrays](a-get-that-raised-had-filled-its-arrays.md)
 - [A guest that died as its get returned was not dropped](a-guest-that-dies-as-its-get-returns-is-not-dropped.md)
+- [Now and then a job did not begin again to widen a mask](a-job-did-not-begin-again-to-widen.md)
+- [A call for a dead broker held up an `mpirun` that had drawn its port](a-knock-holds-up-mpirun.md)
 - [A large piece passed for a silent broker](a-large-piece-passed-for-silence.md)
 - [A late coordinator disowned a copy that `down` had counted](a-late-coordinator-disowned-a-copy.md)
 - [A replay that differed raised `ValueError`](a-mismatch-was-explained-from-released-pages.md)
 - [A replay that differed after a power cut was served](a-mismatching-replay-is-served.md)
+- [A stand-in stopped for a missed value before all its ranks had joined](a-missed-value-before-all-ranks-had-joined.md)
 - [A model that gained checkpoints and `replay = "rewind"` in one edit could not join](a-model-that-gains-checkpoints-is-sent-to-the-beginning.md)
-- [A quarter of a daily total is refused for a 6-hourly output](a-part-of-a-daily-total.md)
+- [A quarter of a daily total was refused for a 6-hourly output](a-part-of-a-daily-total.md)
 - [A first poll, or a put on its way, completed a deadlock](a-poll-or-a-put-on-its-way-completed-a-deadlock.md)
 - [A power cut forgot which reads were made](a-power-cut-forgets-which-reads-were-made.md)
 - [A put ahead was read, lost and replaced](a-put-ahead-was-read-and-lost.md)
 - [A rank that nobody read cost the run its cuts](a-rank-that-nobody-read-cost-the-run-its-cuts.md)
+- [An archiver's rank exited with 0, since one that waited in another folder passed for ended](a-rank-that-waited-elsewhere-passed-for-ended.md)
 - [A replaced rank that was cut off finished its poll](a-replaced-rank-finished-its-poll.md)
 - [After a restore, a viewer that stayed failed every job](a-restore-under-a-viewer-that-stays.md)
 - [A put took a rounded missing-value mark for data](a-rounded-mark-was-put-as-data.md)
@@ -42,6 +47,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A Zarr store took edited areas for its old records](a-store-took-edited-areas-for-its-old-records.md)
 - [A test stopped the run before its archiver had joined](a-test-stopped-the-run-before-its-archiver-had-joined.md)
 - [A `timedelta` as a timeout raised `TypeError` under `gridlink record`](a-timedelta-timeout-under-record.md)
+- [A trial's frames were replayed, if it had been recorded on another machine](a-trial-on-another-machine-stayed-in-the-recording.md)
 - [A wait that failed counted as the rank's own stall](a-wait-that-failed-counted-as-a-stall.md)
 - [A watchdog's `Timeout` ended a put in flight](a-watchdogs-timeout-ended-a-put-in-flight.md)
 - [A withdrawn checkpoint, or a call of `coverage`, completed a deadlock](a-withdrawn-checkpoint-or-coverage-completed-a-deadlock.md)
@@ -106,7 +112,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A restore of machines that share no folder kept a guest's abandoned days (partly open)](archive41-02-a-restore-of-machines-apart-kept-abandoned-days.md)
 - [A forgotten start made a guest's valid days pass for abandoned](archive43-01-a-forgotten-start-moved-valid-days.md)
 - [The new reading of marks refused or hid good data](archive43-02-marks-that-took-too-much.md)
-- [After the upgrade, one old disk turns a guest away from its archive (open)](archive43-06-an-old-disk-after-the-upgrade.md)
+- [After the upgrade, one old disk turns a guest away from its archive (partly open)](archive43-06-an-old-disk-after-the-upgrade.md)
 - [An archiver whose ranks shared no folder waited for ever](archiver-without-a-shared-folder.md)
 - [A rewind kept half of the put ahead of its cut, or lacked it](between-put-ahead-of-a-cut.md)
 - [Restarts of a reader between puts](between-restarts-under-harsh-faults.md)
@@ -208,6 +214,10 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A backup from just after a move is restored as a copy (open)](clients40-09-a-backup-from-just-after-a-move.md)
 - [A machine's old status took back valid days, or left abandoned ones](clients40-10-an-old-status-took-back-valid-days.md)
 - [A trial's abandoned days were written over a store's valid ones](clients40-11-abandoned-days-overwrote-a-store.md)
+- [A sum that went into a mask made the data a total](clients50-01-a-masks-sum-made-a-total.md)
+- [A stand-in failed on a map to its model's U points](clients50-02-a-map-to-u-points.md)
+- [Overlapping panels counted twice in a merge (partly open)](clients50-03-overlapping-panels-in-a-merge.md)
+- [A mask from `topo` hid a mean](clients50-04-a-topo-mask-hid-a-mean.md)
 - [A recording with halos could not be replayed](clients6-01-halos-refuse-a-replay.md)
 - [A replay's budget counted repeated cells twice](clients6-02-replay-counts-repeats-twice.md)
 - [A forcing or initial file on a square grid was transposed](clients6-03-square-file-transposed.md)
@@ -335,7 +345,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A run that 0.6.0 had left in `archive31/07`'s state named no way out](cuts41-lead-a-run-that-0-6-0-left-stuck.md)
 - [`|| [ $? -lt 2 ]` forgave the status 3](cuts43-02-any-comparison-forgave-every-status.md)
 - [A guest that kept dying held a finished job for ever](cuts43-04-a-dying-guest-held-a-finished-job.md)
-- [A job fails if a reader's rank crashes just after another has left](cuts43-06-a-peers-crash-just-after-a-rank-has-left.md)
+- [A job failed if a reader's rank crashed just after another had left](cuts43-06-a-peers-crash-just-after-a-rank-has-left.md)
 - [`Grid.lon` showed a damaged copy of a large grid](damaged-copy-of-a-grid.md)
 - [An old disk beside a log with one rotten step passed for the whole shard](disks3-01-old-disk-beside-a-rotten-step.md)
 - [A given-up broker that woke made its machine end healthy ranks](disks3-02-given-up-broker-fails-the-run.md)
@@ -485,8 +495,9 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [An OASIS job stopped before its guest had met the end](jobs41-04-an-oasis-job-stopped-before-its-guest-closed.md)
 - [A guest that failed in the last wait lost its reads](jobs41-05-a-guest-that-came-back-lost-its-last-reads.md)
 - [Three ways to forgive a status no longer did](jobs41-06-three-forms-no-longer-forgave.md)
-- [A quick reboot of the first node leaves the job idle (open)](jobs41-07-a-quick-reboot-of-the-first-node.md)
+- [A quick reboot of the first node left the job idle](jobs41-07-a-quick-reboot-of-the-first-node.md)
 - [Two failed launches passed for one crash that repeats](jobs41-08-failed-launches-passed-for-one-crash.md)
+- [A run keeps a grid that 0.4.0 misread (open)](k16-a-misread-grid-stays.md)
 - [`gridlink report` took damaged files as they were](k26-damaged-report-files.md)
 - [A job without a first coordinator, or a holder after a power cut, did not ask for a next one](k34-waits-for-a-first-coordinator.md)
 - [A broker's long turn passes for its death](k35-long-turns.md)
@@ -587,12 +598,13 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A new holder did not go round a partition to its lender](lines-07-no-way-round-to-a-lender.md)
 - [Kept means were copied before the puts](lines-08-kept-means-copied-first.md)
 - [Joins failed while a resumed run read its disk](lines-09-join-during-the-disk-check.md)
+- [Links that tests had left open hung `mpirun`](links-that-tests-left-open-hung-mpirun.md)
 - [A copy that got its original's old inode spoke for it (partly open)](links41-01-a-copy-with-its-originals-old-inode.md)
 - [A backup whose steps were of an earlier job than its records could not go on](links41-02-a-backup-with-steps-of-an-earlier-job.md)
 - [A voter that was cut from another kept its seat](links41-03-a-tunnelled-voter-kept-its-seat.md)
 - [A spare replaced a machine before it had dug its tunnel](links41-04-a-spare-came-before-the-tunnel.md)
-- [A drain of the coordinator took the quorum while the other two voters were cut apart (open)](links43-01-a-drain-of-the-voter-that-joins-two-others.md)
-- [A backup that was made across two jobs of 0.6.0 cannot go on (open)](links43-02-a-backup-of-0-6-0-across-jobs.md)
+- [A drain of the coordinator took the quorum while the other two voters were cut apart (partly open)](links43-01-a-drain-of-the-voter-that-joins-two-others.md)
+- [A backup that was made across two jobs of 0.6.0 could not go on (partly open)](links43-02-a-backup-of-0-6-0-across-jobs.md)
 - [`conserve = "add"` dropped an integral that no cell could take](methods-01-add-drops-an-integral.md)
 - [A total became a flux by the wrong radius](methods-01-radius-of-the-model.md)
 - [Some directions turned the long way](methods-02-more-directions.md)
@@ -753,11 +765,12 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [After a power cut, a rank that no source reaches repeated its reads unmarked](record4-04-a-rank-without-sources-repeats-unmarked.md)
 - [A machine with no ranks that came back late ended its chain with 0](record4-05-a-late-machine-ended-its-chain.md)
 - [One broken job shifted its chain off the puts ahead](record5-01-a-broken-job-shifted-its-chain.md)
-- [Both holders of a shard that die as a `--share` job stops end its chain (open)](record5-02-holders-lost-as-a-shared-job-stops.md)
-- [A rewind leaves a tight cycle one put short of room (open)](record5-03-less-room-after-a-rewind.md)
+- [Both holders of a shard that died as a `--share` job stopped ended its chain](record5-02-holders-lost-as-a-shared-job-stops.md)
+- [A rewind left a tight cycle one put short of room](record5-03-less-room-after-a-rewind.md)
 - [A recorded rank without cells crashed at a repeated read](recording-01-rank-without-cells.md)
 - [A recording's label showed every component's env](recording-label-holds-env.md)
 - [After `recover`, a join was never answered](recover-gives-a-life-twice.md)
+- [`recover` refused seeds that were still starting](recover-refused-seeds-that-were-starting.md)
 - [After `recover`, a rank joined another shard](recovered-rank-in-another-shard.md)
 - [A climatology from CDO arrived half a year out of season](reports-01-climatology-out-of-season.md)
 - [A mean daily cycle arrived twelve hours off](reports-02-mean-day-off.md)
@@ -780,8 +793,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [The check of room counted a piece once for each of its readers](room-shared-pieces-counted-twice.md)
 - [The couplings did not fit one message](scale-01-couplings-overflow-a-message.md)
 - [Set-up of thousands of inputs made brokers pass for dead](scale-02-set-up-passes-for-dead.md)
-- [`SCRIPR` weights differ from OASIS3-MCT's](scripr-differs.md)
-- [After a detach and a crash, `next_time` gives the input's first read](simulator-41400142-next-time-of-a-detached-rank.md)
+- [`SCRIPR` weights differ from OASIS3-MCT's (partly open)](scripr-differs.md)
+- [After a detach and a crash, `next_time` gave the input's first read](simulator-41400142-next-time-of-a-detached-rank.md)
 - [The simulator's referee asked again for a read that no rewind had forgotten](simulator-47000153-referee-asked-for-a-held-read-again.md)
 - [A slow read kept a departed shard in a broker's memory](simulator-54300085-a-slow-read-kept-a-shard-in-memory.md)
 - [A detach forgot the reads of the rank's earlier lives](simulator-54300095-a-detach-forgot-earlier-lives-reads.md)
@@ -813,9 +826,9 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [`--redecompose` skipped a put whose values the mask had hidden](standins41-04-other-ranks-skipped-missed-values.md)
 - [A stand-in lacked the grids on which its model only read](standins41-05-06-grids-on-which-a-model-only-read.md)
 - [A forcing file that was named as the grid lost values silently](standins41-07-a-named-forcing-grid-dropped-values.md)
-- [Open: a float32 mark misses the integer that it was rounded from](standins41-08-a-float-mark-on-large-integers.md)
-- [Open: a branch from before a missed record stops at it again](standins41-09-a-branch-misses-the-record-again.md)
-- [Open: `--redecompose` skips a missed put that the files no longer cover](standins42-01-later-files-skip-a-missed-put.md)
+- [A float32 mark missed the integer that it was rounded from](standins41-08-a-float-mark-on-large-integers.md)
+- [A branch from before a missed record stopped at it again](standins41-09-a-branch-misses-the-record-again.md)
+- [`--redecompose` skipped a missed put that the files no longer covered](standins42-01-later-files-skip-a-missed-put.md)
 - [A slow member of etcd was replaced again and again](starved-learner.md)
 - [A run that needed more than its disk was let in](storage-01-run-outgrows-its-disk.md)
 - [A closed consumer's reads outgrew the plan](storage-02-closed-consumer-outgrows-the-plan.md)
@@ -898,6 +911,10 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A suspension of the job passed for its reader's stall](tools40-06-a-suspension-passed-for-a-stall.md)
 - [A drained broker stayed a mark keeper](tools40-lead-a-drained-broker-stays-a-mark-keeper.md)
 - [A chain of short jobs never replaced a lost voter](tools40-lead-short-jobs-keep-a-lost-voter.md)
+- [A copied experiment was refused its own copy of the archive](tools50-01-a-copy-was-refused-its-own-archive.md)
+- [A detached archiver's abandoned days stayed, where machines shared no folder](tools50-02-a-detached-archivers-days-stayed-apart.md)
+- [A guest's abandoned days stayed if its machine ran a plain broker](tools50-03-a-plain-broker-took-nothing-back.md)
+- [A spare copy with the freed inode passed for a restored run's original](tools50-04-a-spare-backup-passed-for-the-original.md)
 - [A branch did not notice a map that was written anew](tools6-01-branch-forgets-the-maps.md)
 - [`down` exited with 0 though steps had one copy, or none](tools6-02-down-succeeds-after-a-loss.md)
 - [A guest's name could not become a component's](tools6-03-guest-becomes-a-component.md)
