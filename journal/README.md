@@ -204,6 +204,7 @@ describes today's system.
 | [puts-wait-for-any-mark-keeper](paths/puts-wait-for-any-mark-keeper.patch) | [An old disk beside an unreadable log](bugs/copies2-04-old-disk-beside-an-unreadable-one.md) |
 | [ranks-apart-after-any-edit](paths/ranks-apart-after-any-edit.patch) | [A rewind to an edit's cut gave a reader's faster rank its finished reads again](bugs/edits21-10-rewind-to-an-edit-repeats-reads.md) |
 | [reader-goes-on-past-its-copied-disks](paths/reader-goes-on-past-its-copied-disks.patch) | [Mending gave a copy's records a checkpoint that its steps lacked](bugs/edits21-04-mended-copy-names-a-checkpoint-that-it-lacks.md) |
+| [reads-spared-for-a-rank-that-left](paths/reads-spared-for-a-rank-that-left.patch) | [A run failed if one rank of a reader with checkpoints detached and exited](bugs/cuts31-03-one-detached-rank-closes.md) |
 | [records-due-by-their-age](paths/records-due-by-their-age.patch) | [A stale record](bugs/values5-06-stale-record-for-days.md) |
 | [reduced-by-the-grids-size](paths/reduced-by-the-grids-size.patch) | [A reduced grid is refused if one rank's rows all line up](bugs/methods-03-reduced-grid-in-bands.md) |
 | [relays](paths/relays.patch) | [Two hops for dense schedules](two-hops.md) |

@@ -19,6 +19,12 @@ goes on without a rank that it started by itself, but under `mpirun` that error 
 floor on, so it cannot keep those few alone. tests/known_issues/test_ranks_that_leave_without_a_checkpoint.py has the expected failure.
 By its trace, simulator seed 58000082 (`--harsh --leaving`) meets this too.
 
+**Tried for that, and not kept.** [A patch](../paths/reads-spared-for-a-rank-that-left.patch) spares those few reads below the floor, and serves them to the rank. With `recover = "alone"` the
+expected failure then passed, in the same job and in the next. But an edit still dropped the reads, and both cases of
+`test_a_rank_that_exits_on_finding_itself_detached_is_not_awaited` no longer ended; I did not find out why. With `together`, which
+that seed has, it does not help: release follows the cursors there, so the reads may be gone before the rank detaches. To keep them, every reader would have to keep
+all reads since its checkpoint. No model was changed for it.
+
 **Test.** tests/runs/test_ranks_that_detach_alone.py, whose first test was an expected failure, and the seeds 194, 212, 215 and
 259 in tests/simulator/test_leaving.py.
 
