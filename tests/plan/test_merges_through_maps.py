@@ -1,5 +1,7 @@
 """A part's share of a cell is of its area, whatever map it comes through."""
 
+import shutil
+
 import netCDF4
 import numpy as np
 import pytest
@@ -9,6 +11,7 @@ from msgspec.structs import replace
 from gridlink import ConfigError, Grid
 from gridlink.config.coupling import gets_of
 from gridlink.config.runfile import parse
+from gridlink.regrid import mapfile
 from gridlink.regrid.export import write_map
 from tests.plan.exchange import Exchange, bits, dealt
 from tests.plan.test_single_precision import KINDS
@@ -37,6 +40,17 @@ def test_an_interpolation_is_refused_only_where_it_has_coasts(tmp_path, method):
     planned(tmp_path, method, None)
     with pytest.raises(ConfigError, match="share of a coastal cell"):
         planned(tmp_path, method, [1, 0])
+
+
+def test_a_maps_rows_are_summed_once_until_it_changes(tmp_path, monkeypatch):
+    summed, sum_rows = [], mapfile._rows_sum_to_one
+    monkeypatch.setattr(mapfile, "_rows_sum_to_one", lambda f: summed.append(f) or sum_rows(f))
+    planned(tmp_path, "bilinear", None)
+    assert mapfile.interpolates(path := tmp_path / "map.nc") and len(summed) == 1
+    with netCDF4.Dataset(shutil.copy(path, tmp_path / "halved.nc"), "a") as file:
+        file["S"][:] /= 2
+    (tmp_path / "halved.nc").replace(path)
+    assert not mapfile.interpolates(path)
 
 
 @pytest.mark.parametrize("mask", [None, [1, 1, 0]])

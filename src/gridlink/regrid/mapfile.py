@@ -8,6 +8,7 @@ import math
 import os
 import re
 from collections.abc import Iterator
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -36,6 +37,7 @@ from gridlink.regrid.rows import Rows, collect
 from gridlink.regrid.strays import uncovered
 from gridlink.regrid.union import covered_once
 from gridlink.regrid.weights import weights
+from gridlink.util.file_versions import Version, file_version
 
 log = logging.getLogger(__name__)
 
@@ -194,23 +196,27 @@ def refuse_local(path: str | os.PathLike[str]) -> None:
 def refuse_coasts_without_shares(path: str | os.PathLike[str]) -> None:
     """For a part of a merge. An interpolation's rows sum to 1 however little of a cell is sea."""
     with open_file(path) as file:
-        method, mask = _interpolation(file), side_of(file, "source").mask
-        if method and mask in file and (file.numbers(mask) <= 0).any():
-            raise file.error(
-                f'a map of the method "{method}" does not say what share of a coastal cell its '
-                "sources cover, which a part of a merge needs. Use a conservative map, or none."
-            )
+        method, mask = other_method(file), side_of(file, "source").mask
+        has_coasts = mask in file and (file.numbers(mask) <= 0).any()
+    if has_coasts and interpolates(path):
+        raise file.error(
+            f'a map of the method "{method}" does not say what share of a coastal cell its '
+            "sources cover, which a part of a merge needs. Use a conservative map, or none."
+        )
 
 
 def interpolates(path: str | os.PathLike[str]) -> bool:
-    with open_file(path) as file:
-        return bool(_interpolation(file))
-
-
-def _interpolation(file: File) -> str:
     """A name does not prove it: CESM's runoff maps say "nearest neighbor", and conserve."""
-    method = other_method(file)
-    return method if method and _rows_sum_to_one(file) and not _adds_totals(file) else ""
+    with open_file(path) as file:
+        method = other_method(file)
+    return bool(method) and _averages(os.fspath(path), file_version(path))
+
+
+@cache
+def _averages(path: str, _version: Version) -> bool:
+    """This reads every link, and planning asks for each rank and each group of fields."""
+    with open_file(path) as file:
+        return _rows_sum_to_one(file) and not _adds_totals(file)
 
 
 def _rows_sum_to_one(file: File) -> bool:
