@@ -91,6 +91,49 @@ def test_a_sum_that_went_into_a_mask_makes_no_total(command, tmp_path):
     assert put(opened(files, tmp_path, rain("1d")), [30.25]) == [1.5]
 
 
+def divided(command, units, method="time: mean"):
+    (data,) = monthly(method, history=f"Mon: cdo {command} a.nc b.nc")
+    return [data.assign(x=data.x.assign_attrs(units=units))], run_file(f'{{ x = "{units}" }}', "1d")
+
+
+@pytest.mark.parametrize("method", ["time: mean", "time: point"])
+@pytest.mark.parametrize(
+    ("command", "units"),
+    [
+        ("div -monsum -mul s.nc ice.nc -monsum", "K"),
+        ("-mulc,100 -div -monsum -mul s.nc ice.nc -monsum", "m"),
+        ("div n.nc d.nc b.nc\nMon: cdo monsum -mul s.nc", "K"),
+        ("addc,273.15 -divdpm -monsum", "K"),
+        ("divdpm n.nc b.nc\nMon: cdo monsum", "mm"),
+        ("ymonmean -divc,30 -monsum", "Pa"),
+    ],
+)
+def test_a_sum_that_was_divided_into_a_mean_is_one(command, units, method, tmp_path):
+    files, run = divided(command, units, method)
+    assert put(opened(files, tmp_path, run), [30.25]) == [1.5]
+
+
+@pytest.mark.parametrize(
+    ("command", "units"),
+    [
+        ("div -monsum r.nc", "mm"),
+        ("div n.nc mask.nc b.nc\nMon: cdo monsum", "mm"),
+        ("div -monsum r.nc -timsum", "1"),
+        ("mul -monsum r.nc -div -monsum o.nc -monsum", "mm"),
+        ("mul r.nc -div -monsum o.nc -monsum", "mm"),
+        ("muldpm -divdpm -monsum", "mm"),
+        ("monsum -divdpm", "mm"),
+        ("divc,3600 -monsum", "J m-2"),
+        ("divc,100 -monsum", "K"),
+        ("merge r.nc -divdpm y.nc b.nc\nMon: cdo monsum", "mm"),
+    ],
+)
+def test_other_divisions_leave_it_a_total(command, units, tmp_path):
+    files, run = divided(command, units)
+    with pytest.raises(ConfigError, match="is a sum over 31d"):
+        opened(files, tmp_path, run)
+
+
 def test_what_accumulates_in_grib_is_a_total(tmp_path):
     files = monthly("", None, np.arange(4.0), GRIB_stepType="accum")
     with pytest.raises(ConfigError, match="is a sum over 1d"):

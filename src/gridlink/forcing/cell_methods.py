@@ -32,6 +32,8 @@ _IN_A_ROW = re.compile(r",(?!1\b)\d+(,\d+(,0)?)? ")
 _THINS = re.compile(r"[ -](sel|split)(time|hour|day|s?mon|seas|sel)|[ -](select|delete)")
 _RELABELS = re.compile(r"cell_methods|[ -](replace|setattribute,FILE|setpartab)")
 _ARITHMETIC = re.compile(r"[ -]((?:mul|div|add|sub|a?expr|ens|merge |replace)\S*)")
+_CONVERSION = re.compile(r"(add|sub)c,.*|(mul|div)c,(10*|0\.0*1)")
+_A_SUM = re.compile(r" -?([yd]?(?:hour|day|mon|seas|year|tim|timsel|run)sum)[ ,]")
 _SUM = re.compile(r"time ?: *sum\b")
 _STATES = ("K", "Pa", "1", "psu")
 _COUNTS = ("", "1")
@@ -67,6 +69,8 @@ def after_cdo(file: File, variable: str, method: str, stamps: Ints, bounds: Ints
     A mean that it dated amid its snapshots stays there: their own bounds may all lie to one side.
     """
     last, is_merged = _last_by_cdo(file, bounds)
+    if last == "sum" and method != last and _is_a_mean_again(file, variable):
+        last = "mean"
     if last == "sum":
         is_summed = method == last or _was_summed(file, variable, method, is_merged)
         return last if is_summed else method
@@ -134,6 +138,29 @@ def _is_divided_since(file: File) -> bool:
     """Whether a division by a count has followed the history's last sum."""
     later = re.split(r"sum[ ,]", _history(file))[0]
     return any(not count or _is_a_count(float(count)) for count in _DIVISION.findall(later))
+
+
+def _is_a_mean_again(file: File, variable: str) -> bool:
+    """Whether the last sum has since been divided by its weights or by its number of parts.
+
+    An amount that was divided by a file or a constant may be masked, or in other units.
+    """
+    later = ""
+    for line in _commands(file):
+        path = _PATH.search(line, line.index("cdo "))
+        later += line[: path.start() if path else None] + " "
+        if summed := _A_SUM.search(later):
+            break
+    else:
+        return False
+    steps = _ARITHMETIC.findall(later[: summed.start() + 1])
+    steps = [step for step in steps if not _CONVERSION.fullmatch(step)]
+    units = file.text(variable, "units")
+    is_state = units.strip() not in _COUNTS and measures(units, *_STATES)
+    if steps == ["div"]:
+        return is_state or bool(re.search(rf"div{re.escape(summed[0])}.*{summed[1]}[ ,]", line))
+    count = _DIVISION.fullmatch(f" {steps[0]} ") if len(steps) == 1 else None
+    return bool(count and (not count[1] or (is_state and _is_a_count(float(count[1])))))
 
 
 def parts_by_cdo(file: File, variable: str) -> int:
