@@ -70,6 +70,16 @@ def test_each_cell_is_shared_out_whole_with_its_moments(tilt, other):
         assert_allclose(np.transpose(delivered), source.integrals(True), atol=1e-10)
 
 
+@pytest.mark.parametrize("short", [1e-14, 1.5e-6, 8e-6])
+def test_a_corner_that_round_off_leaves_short_of_a_pole_is_on_it(short):
+    """Its longitude means nothing, and differs between the cells that meet there."""
+    west = np.arange(0.0, 360, 30)[:, None]
+    lon, lat = west + np.array([0, 30, 15]), np.zeros((12, 3)) + np.array([80, 80, 90 - short])
+    source = Outlines(Grid.polygons(lon, lat).cells(), as_source=True)
+    target = Outlines(Grid.rectilinear(np.arange(0, 361, 5), [85, 89, 90]).cells(), as_source=False)
+    assert_allclose(conservative(source, target, moments=False).sums(), 1, rtol=1e-9)
+
+
 def test_a_cell_round_a_pole_is_a_cap():
     cap = Grid.polygons([[0, 90, 180, 270]], [[-80] * 4]).cells()
     box = Grid.rectilinear([0, 360], [-90, -80]).cells()

@@ -55,7 +55,7 @@ class Outlines:
 
     def __init__(self, cells: Cells, as_source: bool) -> None:
         self.index, self.boxes = cells.index, cells.boxes()
-        lon, lat = _of_boxes(cells, as_source) if cells.boxed else (cells.lon, cells.lat)
+        lon, lat = _of_boxes(cells, as_source) if cells.boxed else _of_polygons(cells)
         next_lat, step = np.roll(lat, -1, axis=1), np.roll(lon, -1, axis=1) - lon
         if not cells.boxed:
             step -= 360 * np.rint(step / 360)
@@ -89,6 +89,12 @@ def _senses(cells: Cells) -> Floats:
     spokes = corners - corners[:, :1]
     normals = np.cross(spokes[:, :-1], spokes[:, 1:]).sum(axis=1)
     return np.copysign(1, dot(normals, cells.moments()))
+
+
+def _of_polygons(cells: Cells) -> tuple[Floats, Floats]:
+    """Corners. One that round-off keeps from a pole is put on it, since its longitude is any."""
+    is_polar = abs(cells.lat) > 90 - edges.SINGLE_PRECISION
+    return cells.lon, np.where(is_polar, np.copysign(90, cells.lat), cells.lat)
 
 
 def _of_boxes(cells: Cells, as_source: bool) -> tuple[Floats, Floats]:
