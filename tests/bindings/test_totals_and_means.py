@@ -316,10 +316,44 @@ def test_a_total_that_cdo_divided_into_the_outputs_periods_is_put_in_each(
         assert put(opened(files, tmp_path, rain(every)), [0, 0.75, 1, 1.25]) == [1, 1, 2, 2]
 
 
+def by_xarray_and_then_cdo(data, command):
+    """Another variable comes first, and only it went through the older commands."""
+    history = f"Mon: cdo {command} b.nc c.nc\n{data.history}"
+    both = data.rename(x="q").assign(x=data.x).assign_attrs(history=history)
+    return as_cdo_writes([both.drop_vars("q") if "selname" in command else both])
+
+
+@pytest.mark.parametrize("command", ["sellonlatbox,0,360,-90,90", "selname,x"])
+def test_snapshots_that_xarray_may_have_added_stay_so_after_cdo(command, tmp_path):
+    files = by_xarray_and_then_cdo(*redated("setday,1 -monmean", "time: point"), command)
+    assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
+
+
+@pytest.mark.parametrize("command", ["sellonlatbox,0,360,-90,90", "selname,x"])
+def test_nor_is_such_a_total_taken_for_a_divided_one(command, tmp_path):
+    days = np.arange(4.0)[:, None] + [0, 1]
+    (data,) = monthly("time: sum", days, history="Mon: cdo divc,4 -daysum a.nc b.nc")
+    with pytest.raises(ConfigError, match="is a sum over 1d"):
+        opened(by_xarray_and_then_cdo(data, command), tmp_path, rain("6h"))
+
+
+def test_means_of_a_number_of_records_may_have_been_interpolated_by_xarray(tmp_path):
+    files = redated("setday,1 -timselmean,30")
+    assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
+
+
+def test_a_divided_total_is_held_though_it_was_dated_anew(tmp_path):
+    history = "Mon: cdo divc,4 -settime,12:00:00 -daysum a.nc b.nc"
+    files = monthly("", None, np.arange(4) + 0.5, history)
+    data = opened(files, tmp_path, rain("6h"), stamped="middle")
+    assert put(data, [0, 0.75, 1, 1.25]) == [1, 1, 2, 2]
+
+
 @pytest.mark.parametrize(
     ("files", "why"),
     [
         (as_cdo_writes(redated("setday,1 -monsum", "time: point")), "is a sum over 31d"),
+        (redated("mul -gtc,1 -setday,1 -monsum a.nc -setday,1 -monsum"), "is a sum over 31d"),
         (redated("setday,1 -monsum"), "is a sum over 31d"),
         (redated("setday,1 -monsum", "time: mean"), "is a sum over 31d"),
         (redated("setday,1 -monmean", "time: sum"), "mean of shorter sums"),

@@ -4,7 +4,7 @@ import pytest
 
 from gridlink import ConfigError
 from tests.bindings.test_forcing_dates import opened
-from tests.bindings.test_totals_and_means import monthly, rain, redated
+from tests.bindings.test_totals_and_means import by_xarray_and_then_cdo, monthly, rain, redated
 from tests.known_issues.verdict import open_bug, outcome, promised
 
 
@@ -20,6 +20,7 @@ def test_a_mean_of_totals_is_refused_in_a_merges_second_variable(tmp_path):
     "files",
     [
         redated("setday,1 -monmean", "time: point"),
+        by_xarray_and_then_cdo(*redated("setday,1 -monmean", "time: point"), "copy"),
         redated("mul mask.nc -setday,1 -monmean"),
     ],
 )

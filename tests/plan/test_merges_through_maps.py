@@ -46,7 +46,8 @@ def test_a_maps_rows_are_summed_once_until_it_changes(tmp_path, monkeypatch):
     summed, sum_rows = [], mapfile._rows_sum_to_one
     monkeypatch.setattr(mapfile, "_rows_sum_to_one", lambda f: summed.append(f) or sum_rows(f))
     planned(tmp_path, "bilinear", None)
-    assert mapfile.interpolates(path := tmp_path / "map.nc") and len(summed) == 1
+    path = tmp_path / "map.nc"
+    assert mapfile.interpolates(path) and len(summed) == 1
     with netCDF4.Dataset(shutil.copy(path, tmp_path / "halved.nc"), "a") as file:
         file["S"][:] /= 2
     (tmp_path / "halved.nc").replace(path)

@@ -7,6 +7,7 @@ from itertools import takewhile
 import numpy as np
 
 from gridlink.config.units import measures
+from gridlink.dates import DAY
 from gridlink.grids.arrays import Ints
 from gridlink.grids.files.netcdf import File
 
@@ -81,7 +82,9 @@ def after_cdo(file: File, variable: str, method: str, stamps: Ints, bounds: Ints
     return last if last and method == "point" and not (is_amid or is_merged) else method
 
 
-def periods_by_cdo(file: File, stamps: Ints, of_all_files: Callable[[], Ints]) -> Ints | None:
+def periods_by_cdo(
+    file: File, variable: str, stamps: Ints, of_all_files: Callable[[], Ints]
+) -> Ints | None:
     """For records with no bounds: one step from each, if the history shows a statistic of that.
 
     CDO writes no bounds if it has dated them anew in the same command, as in `setday,1 -monmean`.
@@ -90,6 +93,8 @@ def periods_by_cdo(file: File, stamps: Ints, of_all_files: Callable[[], Ints]) -
     last, since = _last_step(file)
     if not last or last[1] or not (last[2] in _HOURS or _takes_all_records(last, since)):
         return None
+    if last[2] == "timsel" and _is_by_xarray(file, variable):
+        return None  # It may have other times now, which only a known period would show.
     if not len(steps := np.diff(np.unique(stamps if len(stamps) > 1 else of_all_files()))):
         return None
     width = int(np.sort(steps)[len(steps) // 2])
@@ -123,15 +128,27 @@ def unbounded_after_cdo(file: File, variable: str, method: str, periods: Ints) -
     is_snapshot = method == "point" and not _is_as_cdo_left_it(file, variable)
     if is_snapshot or found == "point" or (may_be_merged and not method and found != "sum"):
         return method
-    if found == "sum" and _is_divided_since(file):
+    is_daily_amount = np.ptp(periods[0]) <= DAY and measures(
+        file.text(variable, "units"), *_AMOUNTS
+    )
+    is_shared_out = is_daily_amount and parts_by_cdo(file, variable) > 1
+    if found == "sum" and _is_divided_since(file) and not is_shared_out:
         return "mean" if method in ("", "point") else method
     return found
 
 
 def _is_as_cdo_left_it(file: File, variable: str) -> bool:
     """Whether no tool can have labelled it or put it there since the history's last statistic."""
-    is_untouched = all(_is_by_cdo(line, _RELABELS) for line in _last_step(file)[1])
-    return is_untouched and not _is_by_xarray(file, variable)
+    since = _last_step(file)[1]
+    is_untouched = all(_is_by_cdo(line, _RELABELS) for line in since)
+    return is_untouched and not _is_by_xarray(file, variable) and _was_there(file, variable, since)
+
+
+def _was_there(file: File, variable: str, since: list[str]) -> bool:
+    """At that step. xarray appends variables with no line, and a later CDO hides its traces."""
+    if variable == _first(file, variable):
+        return not any(map(_DROPS_VARIABLES.search, since[:-1]))
+    return len(since) == 1 and not _is_by_xarray(file, variable)
 
 
 def _is_divided_since(file: File) -> bool:
@@ -168,7 +185,7 @@ def parts_by_cdo(file: File, variable: str) -> int:
     last, since = _last_step(file)
     steps = _ARITHMETIC.findall(" ".join(since) + " ")
     count = _DIVISION.fullmatch(f" {steps[0]} ") if len(steps) == 1 else None
-    is_own = variable == _first(file, variable) or not _is_by_xarray(file, variable)
+    is_own = _was_there(file, variable, since)
     is_known = last and last[3] == "sum" and is_own and all("cdo " in line for line in since)
     return int(count[1]) if is_known and count and _is_a_count(float(count[1] or 0)) else 1
 
@@ -280,8 +297,12 @@ def _commands(file: File) -> list[str]:
 
 
 def _unmasked(line: str) -> str:
-    """Without each `ifthen` and its first operand, and with a file in each comparison's place."""
-    words, files = [], 0
+    """Without each `ifthen`, or `mul` of a comparison, and its first operand.
+
+    A file takes the place of any other comparison.
+    """
+    words: list[str] = []
+    files = 0
     for word in line.split():
         if files:
             files += _operands(word) - 1
@@ -289,7 +310,10 @@ def _unmasked(line: str) -> str:
             files = 1
         elif found := _COMPARING.fullmatch(word):
             files = 1 if found[2] else 2
-            words.append("mask.nc")
+            if words[-1:] in (["mul"], ["-mul"]):
+                words.pop()
+            else:
+                words.append("mask.nc")
         else:
             words.append(word)
     return " ".join(words) + " "

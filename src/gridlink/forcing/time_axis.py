@@ -106,7 +106,8 @@ def read_axis(
     has_bounds, methods = (seconds[:, 1] < seconds[:, 2]).any(), time_methods(file, variable, name)
     method, labels = over_its_bounds(methods), file.text(variable, "cell_methods").lower()
     is_unlabelled = not (method or is_snapshot_by_default(file, variable, name))
-    stated, periods = method, None if bounds else periods_by_cdo(file, seconds[:, 0], all_stamps)
+    stated = method
+    periods = None if bounds else periods_by_cdo(file, variable, seconds[:, 0], all_stamps)
     if has_bounds:
         method = after_cdo(file, variable, method, seconds[:, 0], seconds[:, 1:])
     elif periods is not None:
