@@ -297,12 +297,14 @@ class RunHandle:
     def note_missed_values(self, link: Link, output: str, t: int, cell: int) -> None:
         """The mask's sample missed some of that put, as in that cell."""
         notes = widening.missed(self.path, link.component)
-        cut = t - bool(link.spec.outputs[output].ahead)
+        spec = link.spec.outputs[output]
+        cut = max(t - bool(spec.ahead), spec.begin)  # No put is ahead of the beginning.
         widening.note_miss(notes, len(link.rewinds), cut, widening.Miss(output, t, cell))
 
     def missed_values(self, link: Link) -> dict[Path, widening.Miss]:
         """By note, those that are neither settled nor rewound."""
-        return widening.open_misses(widening.missed(self.path, link.component), link.rewinds)
+        notes = widening.missed(self.path, link.component)
+        return widening.open_misses(notes, link.rewinds, link.spec.outputs)
 
     def settle_missed_values(self, note: Path) -> None:
         """They have been put, or the user goes on without them."""

@@ -52,20 +52,20 @@ class Chain:
         values[list(days), 0, list(range(len(days)))] = 7
         (self.path,) = saved([dataset(values[first:], days=range(first, 32))], self.folder)
 
-    def job(self, end, *options, ranks=1, stand_in="", grid=""):
+    def job(self, end, *options, ranks=1, stand_in="", grid="", every="1d", read=""):
         (self.folder / "run.toml").write_text(f"""
             run = {{ start = "2030-01-01", end = "{end}d" }}
             storage.keep_checkpoints = 20
             [components.files]
             ranks = {ranks}
             command = "{sys.executable} sampling.py stand-in files {self.path} {stand_in}"
-            outputs.out = {{ every = "1d", fields = ["x"] }}
+            outputs.out = {{ every = "{every}", fields = ["x"] }}
             {grid}
             [components.model]
             ranks = 1
             command = "{sys.executable} model.py"
             checkpoint_every = "1d"
-            inputs.in = "files.out"
+            inputs.in = {{ from = "files.out"{read} }}
         """)
         return self.gridlink("run", "run.toml", *options)
 
@@ -164,3 +164,35 @@ def test_a_branch_from_after_it_does_not_skip_it(tmp_path):
     chain.run = "twig"
     assert has_stopped(chain.job(6, "--redecompose"))
     assert not chain.job(6, stand_in="--keep-mask").returncode
+
+
+BETWEEN = {"every": "2d", "read": ', every = "1d", between = "linear"'}
+
+
+def test_a_rewind_to_the_start_counts_for_a_first_put_that_is_ahead(tmp_path):
+    chain = Chain(tmp_path)
+    values = np.ones((32, 2, 4))
+    values[np.arange(32) != 2, 0] = np.nan
+    values[2, 0] = 7
+    saved([dataset(values, days=range(-2, 30))], tmp_path)
+    assert has_stopped(chain.job(4, **BETWEEN))
+    chain.rewind(0)
+    done = chain.job(4, **BETWEEN)
+    assert not done.returncode and "read 0 7.0" in done.stdout, done.stderr
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_rewind_that_keeps_a_put_ahead_does_not_skip_it(tmp_path, ranks):
+    """Of two ranks, the second has made the put of day 2, which belongs to the cut of day 1."""
+    chain = Chain(tmp_path, 2)
+    if ranks == 2:
+        (tmp_path / "sampling.py").write_text(
+            FAILING_LAST.replace("model.5", "model.6") + SMALL_SAMPLES
+        )
+    assert has_stopped(chain.job(6, ranks=ranks, **BETWEEN))
+    chain.rewind(1)
+    if ranks == 2:
+        assert has_stopped(chain.job(6, ranks=ranks, **BETWEEN))
+        chain.rewind(0)
+    done = chain.job(6, ranks=ranks, **BETWEEN)
+    assert not done.returncode and "read 2 7.0" in done.stdout, done.stderr

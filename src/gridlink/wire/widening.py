@@ -1,11 +1,12 @@
 """Notes in the run's folder of masks that have changed, or that a stand-in's files must widen."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from msgspec import Struct, json
 
+from gridlink.config.spec import OutputSpec
 from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.own_files import ONLY_OWNER_WRITES
 
@@ -27,7 +28,7 @@ class Miss(Struct, frozen=True):
 def missed(folder: Path, component: str) -> Path:
     """Has a file HISTORY.TIME for each put with values that the sample of a stand-in's mask missed.
 
-    HISTORY is the number of rewinds until then, and TIME the last cut that would forget the put.
+    HISTORY is the number of rewinds until then, and TIME the last cut that may forget the put.
     The file holds a `Miss`, until that put is made or the user goes on without the values.
     """
     return folder / f"{component}.missed"
@@ -55,9 +56,18 @@ def is_rewound(note: Path, rewinds: Sequence[int]) -> bool:
     return any(each <= cut for each in rewinds[history:])
 
 
-def open_misses(notes: Path, rewinds: Sequence[int]) -> dict[Path, Miss]:
-    texts = {n: n.read_bytes() for n in noted_misses(notes) if not is_rewound(n, rewinds)}
-    return {note: json.decode(text, type=Miss) for note, text in texts.items() if text}
+def open_misses(
+    notes: Path, rewinds: Sequence[int], outputs: Mapping[str, OutputSpec]
+) -> dict[Path, Miss]:
+    """A rewind to just before a put that is ahead keeps it, if the other ranks have made it."""
+
+    def may_stand(note: Path, miss: Miss) -> bool:
+        output, since = outputs.get(miss.output), rewinds[int(note.stem) :]
+        return output is not None and all(output.boundary(cut) > miss.time for cut in since)
+
+    texts = {note: note.read_bytes() for note in noted_misses(notes)}
+    misses = {note: json.decode(text, type=Miss) for note, text in texts.items() if text}
+    return {note: miss for note, miss in misses.items() if may_stand(note, miss)}
 
 
 def settle(note: Path) -> None:
