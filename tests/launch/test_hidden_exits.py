@@ -164,6 +164,41 @@ def test_so_does_that_of_a_restarted_producer_in_a_run_without_an_end(start_run)
     assert (command := job(run)).wait() == 1 and "had not joined" in command.output
 
 
+BESIDE_A_SIBLING = """
+if rank and {}:
+    until("joined"), 1 / 0
+with join(2) as link:
+    once("joined")
+    for t in link.times(10):
+        {}
+        link.checkpoint(t + 10)
+"""
+
+
+def test_a_hidden_crash_before_a_first_join_is_restarted_though_a_sibling_has_joined(start_run):
+    ocean = model("ocean", 2, puts=True, command="python ocean.py | cat", checkpoint_every=10)
+    air = model("air", 2, reads={"ocean": {}}, command="python air.py", checkpoint_every=10)
+    run = start_run(f"run.end = 40\n{ocean}{air}", up=False)
+    write(
+        run,
+        ocean=BESIDE_A_SIBLING.format("once('failed')", 'link.put("out", t, {"x": [0.0]})'),
+        air=BESIDE_A_SIBLING.replace("joined", "reads").format(0, 'note(link.get("ocean", t).time)'),
+    )
+    assert "ocean rank 1 gave the status 0, but had not joined" in job(run).result()
+    assert notes(run, "air", 1) == [0, 10, 20, 30]
+
+
+@pytest.mark.parametrize(
+    ("command", "status"),
+    [("python ocean.py | cat", 1), ("python ocean.py; echo", 1), ("python ocean.py || true", 0)],
+)
+def test_it_fails_the_job_though_nobody_waits_for_the_rank(start_run, command, status):
+    run = start_run(f"run.end = 40\n{model('ocean', 2, puts=True, command=command)}", up=False)
+    write(run, ocean=f'if rank: until("joined"), 1 / 0\n{SHORT_OCEAN}\nonce("joined")')
+    assert (command := job(run)).wait() == status
+    assert ("ocean rank 1 gave the status 0, but had not joined" in command.output) == status
+
+
 def test_a_script_may_leave_its_rank_to_join_from_the_background(start_run):
     air = """
 script = os.getppid()

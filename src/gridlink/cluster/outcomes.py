@@ -109,20 +109,19 @@ class Outcomes:
             return suspicion if has_steps_left or is_unsaved or may_read_on else ""
 
         def must_join(rank: RankStatus) -> bool:
-            """One that finds its work done need not, nor one that its component leaves out."""
+            """One that finds its work done need not."""
             spec, record = run.components[rank.component], view.components[rank.component]
             if is_only_python(spec.command) or forgives(spec.command):
                 return False
             if record.detached or rank.rank in record.detached_ranks:
                 return False
             if not rank.life:
-                return bool(spec.inputs or spec.outputs) and rank.component not in joined
+                return bool(spec.inputs or spec.outputs)
             reads = [can_read(rank, c) for c in wired if c.consumer == rank.component]
             was_cut_short = not (run.end or rank.is_old or rank.ended)
             puts = [was_cut_short or rank.outputs.get(name, 0) < run.end for name in spec.outputs]
             return rank.replaced and ({*reads, *puts} == {True} or lacks_checkpoint(rank))
 
-        joined = {rank.component for rank in status.ranks if rank.life}
         for rank in () if view.run.stopping else status.ranks:
             if rank.rank not in named.get(rank.component, ()):
                 continue
