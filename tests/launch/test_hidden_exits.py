@@ -182,7 +182,9 @@ def test_a_hidden_crash_before_a_first_join_is_restarted_though_a_sibling_has_jo
     write(
         run,
         ocean=BESIDE_A_SIBLING.format("once('failed')", 'link.put("out", t, {"x": [0.0]})'),
-        air=BESIDE_A_SIBLING.replace("joined", "reads").format(0, 'note(link.get("ocean", t).time)'),
+        air=BESIDE_A_SIBLING.replace("joined", "reads").format(
+            False, 'note(link.get("ocean", t).time)'
+        ),
     )
     assert "ocean rank 1 gave the status 0, but had not joined" in job(run).result()
     assert notes(run, "air", 1) == [0, 10, 20, 30]
@@ -195,8 +197,9 @@ def test_a_hidden_crash_before_a_first_join_is_restarted_though_a_sibling_has_jo
 def test_it_fails_the_job_though_nobody_waits_for_the_rank(start_run, command, status):
     run = start_run(f"run.end = 40\n{model('ocean', 2, puts=True, command=command)}", up=False)
     write(run, ocean=f'if rank: until("joined"), 1 / 0\n{SHORT_OCEAN}\nonce("joined")')
-    assert (command := job(run)).wait() == status
-    assert ("ocean rank 1 gave the status 0, but had not joined" in command.output) == status
+    ended = job(run)
+    assert ended.wait() == status
+    assert ("ocean rank 1 gave the status 0, but had not joined" in ended.output) == status
 
 
 def test_a_script_may_leave_its_rank_to_join_from_the_background(start_run):
