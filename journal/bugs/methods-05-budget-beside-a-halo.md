@@ -38,3 +38,9 @@ The first rank has the same arguments and files there as in a replay that the pa
 recorded halos: the budget was 0.87 to 0.93 of the true one. A rank knew that it was alone only if the run file said so. Now one that has all cells, and owns a copy of each,
 goes by its own halos. Any other asks the recording, as ranks that each have all cells did not. That costs one search for repeats at the join.
 `test_one_rank_replays_the_budget_of_two_whatever_its_halos` and the test after it were seen to fail without it.
+
+**That miscounted a replay with its recording's own arguments** (`values51/03`, by an independent tester (a model) of the change). One rank had all cells and owned a copy of each,
+while another owned the other copies. The first took itself for the only rank, and the budget was 1.167. Now only rank 0 can seem alone, and not if a recorded rank owned the very same cells,
+unless the run file has one rank. That costs a hash and a listing of the folder. `test_a_rank_that_owns_a_copy_of_every_place_may_not_be_alone` was seen to fail without it.
+Two cases stay open, since such a rank 0 has the same arguments and files whether it is alone or not. In a recording by 0.6.0 it counts as alone. And one rank that replays
+with just the halo of such a recorded rank counts as that one did.

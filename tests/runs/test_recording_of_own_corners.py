@@ -160,3 +160,29 @@ def test_so_do_two_ranks_that_each_have_all_cells(story, tape):
     put(run.link("ocean"), 0)
     live = received(lambda **options: tape.record(run, **options))
     assert received(tape.replay) == pytest.approx(live, 1e-14)
+
+
+@pytest.mark.parametrize(
+    ("owned", "is_old"),
+    [
+        ((range(2), range(2, 14)), False),
+        ((range(2, 14), range(2)), False),
+        ((range(1, 13), [13]), False),
+        ((range(2), range(2, 14)), True),
+    ],
+)
+def test_a_rank_that_owns_a_copy_of_every_place_may_not_be_alone(
+    story, tape, tmp_path, owned, is_old
+):
+    def received(link):
+        whole = columns(0, 14, width=14)
+        parts = [whole | {"halo": ~np.isin(whole["cells"] % 14, each)} for each in owned]
+        frames = first_frames(link(rank=rank, **part) for rank, part in enumerate(parts))
+        return sum(frame.budget("x").received for frame in frames)
+
+    run = story(pair(air={"ranks": 2}, budget=True))
+    put(run.link("ocean"), 0)
+    live = received(lambda **options: tape.record(run, **options))
+    for note in [*tmp_path.rglob("*.owned")] if is_old else ():
+        note.unlink()
+    assert received(tape.replay) == pytest.approx(live, 1e-14)

@@ -61,7 +61,7 @@ class Playback:
         self._rank, self._sent = rank, Sent(root, coupling)
         self._windows = Windows(root, coupling)
         tracks = Track.find(root, coupling, share)  # It refuses another grid.
-        marked = with_recorded_repeats(root, coupling, share)
+        marked = with_recorded_repeats(root, coupling, share, rank)
         self._knows_repeats = marked is not None
         self._areas = None if marked is None else budget_areas(coupling, marked)
         self.coupling, self._shape = coupling, share.places.shape

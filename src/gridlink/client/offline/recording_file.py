@@ -373,16 +373,16 @@ class CountedTrack(Track):
         super().write(Frame(frame.time, frame.window, dict(frame), share))
 
 
-def with_recorded_repeats(root: Path, coupling: Coupling, share: LocalCells) -> LocalCells | None:
+def with_recorded_repeats(
+    root: Path, coupling: Coupling, share: LocalCells, rank: int
+) -> LocalCells | None:
     """Of a cell's copies, the first that a recorded rank owned counts, or else the first of all.
 
-    The recording does not decide for a rank that owns all places, or a cell that was only a halo.
+    The recording does not decide for a rank that seems alone, or owns a cell that was only a halo.
     None if it would need corners that the recording lacks, as old ones do.
     """
-    if coupling.input.budget and share.cells.is_whole:
-        originals = share.cells.originals
-        if np.isin(originals[share.cells.mask], originals[share.piece_places]).all():
-            return share.among(owned_cells([share]))
+    if coupling.input.budget and rank == 0 and _seems_alone(root / coupling.name, share):
+        return share.among(owned_cells([share]))
     owned = _recorded_as_owned(root / coupling.name) if coupling.input.budget else None
     if owned and np.isin(owned_cells([share]).index, owned.index).all():
         around = Cells.merge([owned, share.cells])
@@ -402,6 +402,18 @@ def with_recorded_repeats(root: Path, coupling: Coupling, share: LocalCells) -> 
     around = Cells.merge([*unmasked, share.cells])
     repeats = around.repeats()[np.searchsorted(around.index, share.cells.index)]
     return msgspec.structs.replace(share, repeats=repeats)
+
+
+def _seems_alone(folder: Path, share: LocalCells) -> bool:
+    """It owns a copy of every place. If a recorded rank owned the same, it may have had company."""
+    if not share.cells.is_whole:
+        return False
+    originals, owned = share.cells.originals, owned_cells([share])
+    if not np.isin(originals[share.cells.mask], originals[share.piece_places]).all():
+        return False
+    was_recorded = any(folder.glob(f"*.{xxhash.xxh3_128_hexdigest(codec.encode(owned))}.owned"))
+    is_so_by_the_run_file = np.array_equal(share.among(owned).repeats, share.repeats)
+    return is_so_by_the_run_file or not was_recorded
 
 
 def _recorded_as_owned(folder: Path) -> Cells | None:
