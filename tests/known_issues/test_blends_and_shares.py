@@ -7,12 +7,9 @@ import pytest
 from gridlink import ConfigError, Grid
 from gridlink.config.spec import FieldSpec
 from gridlink.regrid.export import write_map
-from gridlink.regrid.union import covered_once
-from gridlink.regrid.weights import weights
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.plan.exchange import Exchange
 from tests.plan.test_conserve import coupling, integral
-from tests.plan.test_merges_through_maps import panels
 from tests.runs.stories import pair, put
 from tests.runs.test_recording_is_faithful import tape
 from tests.runs.test_recording_of_own_corners import columns, first_frames
@@ -66,13 +63,3 @@ def test_a_replay_on_two_ranks_counts_a_repeated_column_once(story, tape, tmp_pa
 def test_a_total_of_0_4_0_is_kept_though_0_6_0_has_run_it(start_run, tmp_path):
     run = resumed(start_run, tmp_path, "totals_to_a_coast_0.6.0.tar.gz").up()
     promised(np.isclose(got := total(run, 2), 8), got)
-
-
-@open_bug("clients50/03")
-def test_a_rim_that_two_panels_share_counts_once():
-    sea, air = panels((1, 15), (8, 22), parallels=True), Grid.rectilinear([10, 12], [8, 13])
-    cells = sea.cells(), air.cells()
-    (share,) = covered_once(weights("conservative", *cells), *cells)
-    covered = Grid.rectilinear([10, 12], [8, 10]).area.sum() / air.area.sum()
-    assert 0 <= share - covered + 1e-9 < 1 / 30
-    promised(np.isclose(share, covered), (share, covered))

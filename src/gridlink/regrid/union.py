@@ -2,65 +2,62 @@
 
 import numpy as np
 
-from gridlink.grids import polygons
-from gridlink.grids.arrays import Floats, Ints, distinct, locate, sums, unit
+from gridlink.grids.arrays import Floats, Ints, distinct, locate, spread, sums
+from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
 from gridlink.regrid import clipping
 from gridlink.regrid.overlaps import TWICE
+from gridlink.regrid.remainders import remainders
 from gridlink.regrid.rows import Rows
-
-_PARTS = 16
-"""Along each side of a cell."""
-_AT_ONCE = 256
 
 
 def covered_once(overlaps: Rows, source: Cells, target: Cells) -> Floats:
     """For each of these conservative rows, its sum less what it counts twice.
 
-    Such a target is cut into parts, of which none counts for more than itself. That is exact but
-    for parts that have both a rim and an overlap.
+    A source counts only outside the row's larger sources. No other row has a say, so a share has
+    the same bits in every shard.
     """
     shares = overlaps.sums()
-    if not source.rectilinear and len(overlaps.sources):
-        cells = source.take(locate(source.index, distinct(overlaps.sources))[0])
-        doubled = cells.index[clipping.conservative(cells, cells, False).sums() > 1 + TWICE]
-        suspects = distinct(overlaps.targets()[np.isin(overlaps.sources, doubled)])
-        for first in range(0, len(suspects), _AT_ONCE):
-            at = suspects[first : first + _AT_ONCE]
-            parts, whole = _parts(target.take(at))
-            cover, area = clipping.conservative(cells, parts, False).sums(), parts.area()
-            once = sums(whole, cover.clip(max=1) * area, len(at)) / sums(whole, area, len(at))
-            # Which other targets are suspects depends on the shard, so theirs must keep their bits.
-            shares[at] = np.where(shares[at] - once > TWICE, once, shares[at])
+    if source.rectilinear or not len(overlaps.sources):
+        return shares.clip(max=1)
+    cells = source.take(locate(source.index, distinct(overlaps.sources))[0])
+    row, cell = overlaps.targets(), locate(cells.index, overlaps.sources)[0]
+    link, cover = _covered_links(cells, row, cell)
+    if not len(link):
+        return shares.clip(max=1)
+    links, once = distinct(link), overlaps.weights.copy()
+
+    def weigh(batch: slice) -> None:
+        own = links[batch]
+        at = slice(*np.searchsorted(link, [own[0], own[-1] + 1]))
+        pieces, whose = remainders(cells, cell[own], np.searchsorted(own, link[at]), cover[at])
+        once[own] = 0
+        if len(pieces):
+            rows = distinct(row[own])
+            found = clipping.conservative(pieces, target.take(rows), False)
+            owner = whose[found.sources]
+            is_own = rows[found.targets()] == row[own][owner]
+            once[own] = sums(owner[is_own], found.weights[is_own], len(own))
+
+    in_batches(weigh, len(links))
+    changed = distinct(row[links])
+    shares[changed] = sums(row, once, len(shares))[changed]
     return shares.clip(max=1)
 
 
-def _parts(cells: Cells) -> tuple[Cells, Ints]:
-    """Boxes of boxes, or triangles of polygons, and the place of each one's cell."""
-    if cells.boxed:
-        west, east, south, north = cells.boxes().T[..., None, None]
-        row, column = np.divmod(np.arange(_PARTS**2)[:, None], _PARTS)
-        lon = west + (east - west) * (column + np.array([0, 1, 1, 0])) / _PARTS
-        lat = np.minimum(south + (north - south) * (row + np.array([0, 0, 1, 1])) / _PARTS, north)
-    else:
-        corners, centre = cells.corners()[:, :, None, None], unit(cells.moments())
-        along, across = _triangles(_PARTS // 2).transpose(2, 0, 1)[..., None]
-        points = along * corners + across * np.roll(corners, -1, axis=1)
-        points += (1 - along - across) * centre[:, None, None, None]
-        lon, lat = polygons.degrees(unit(points.reshape(-1, 3)))
-    lon, lat = (each.reshape(-1, 4 if cells.boxed else 3) for each in (lon, lat))
-    index = np.arange(len(lon))
-    parts = Cells(
-        shape=index.shape, index=index, mask=index >= 0, lon=lon, lat=lat, parallels=cells.boxed
-    )
-    whole = index // (len(index) // len(cells))
-    is_real = parts.area() > 1e-9 * cells.area()[whole]  # A repeated corner makes no triangle.
-    return parts.take(is_real), whole[is_real]
+def _covered_links(cells: Cells, row: Ints, cell: Ints) -> tuple[Ints, Ints]:
+    """Pairs of a link and a larger cell of its row that overlaps the link's cell, by link.
 
-
-def _triangles(count: int) -> Floats:
-    """The corners of those that tile the one at (0, 0), (1, 0) and (0, 1)."""
-    steps = np.stack(np.divmod(np.arange(count**2), count), axis=1)[:, None]
-    halves = np.array([[[0, 0], [1, 0], [0, 1]], [[1, 0], [1, 1], [0, 1]]])
-    found = np.concatenate([steps + half for half in halves])
-    return np.asarray(found[found.sum(axis=2).max(axis=1) <= count] / count)
+    A row whose cells overlap only as corners with few digits leave them has none.
+    """
+    among = clipping.conservative(cells, cells, False)
+    under, over = among.targets(), locate(cells.index, among.sources)[0]
+    size = np.argsort(np.argsort(cells.area(), kind="stable"))
+    under, over, share = (each[size[over] > size[under]] for each in (under, over, among.weights))
+    counts = np.bincount(under, minlength=len(cells))
+    link, nth = spread(counts[cell])
+    pair = (np.cumsum(counts) - counts)[cell[link]] + nth
+    is_in_row = np.isin(row[link] * len(cells) + over[pair], row * len(cells) + cell)
+    link, pair = link[is_in_row], pair[is_in_row]
+    matters = np.isin(row[link], row[link[share[pair] > TWICE]])
+    return link[matters], over[pair[matters]]
