@@ -10,6 +10,8 @@ that broker's machine after the death, and been given the very port: one chance 
 **Fix.** The knock begins with 128 fixed bytes, which `mpirun` refuses. They are fixed because a random byte could name a true kind of message.
 To hang up would be no help: a rank that does so each second, and calls again, was seen to hold `mpirun` just as well.
 
+TLS sends no knock, and [there the bug is open](values51-02-tls-holds-up-mpirun.md).
+
 **Cost.** 120 bytes for each connection, and such an `mpirun` prints a line for each call. The handshake had already changed since 0.6.0.
 
 **Test.** `test_a_knock_does_not_hold_up_an_mpirun`, which was seen to fail without the fix.
