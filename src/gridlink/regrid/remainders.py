@@ -64,7 +64,7 @@ def _convex(cells: Cells) -> tuple[Floats, Ints]:
     spokes = corners - corners[:, :1]
     turn = dot(np.cross(spokes[:, :-1], spokes[:, 1:]).sum(axis=1), cells.moments())
     corners[turn < 0] = corners[turn < 0, ::-1]
-    is_edge = _normals(corners).any(axis=2)
+    is_edge = np.asarray(_normals(corners).any(axis=2))
     is_split = is_edge.sum(axis=1) > _MOST_CORNERS
     corners = _kept(corners, is_edge)
     normals = _normals(corners)

@@ -53,7 +53,8 @@ def _covered_links(cells: Cells, row: Ints, cell: Ints) -> tuple[Ints, Ints]:
     among = clipping.conservative(cells, cells, False)
     under, over = among.targets(), locate(cells.index, among.sources)[0]
     size = np.argsort(np.argsort(cells.area(), kind="stable"))
-    under, over, share = (each[size[over] > size[under]] for each in (under, over, among.weights))
+    is_larger = size[over] > size[under]
+    under, over, share = under[is_larger], over[is_larger], among.weights[is_larger]
     counts = np.bincount(under, minlength=len(cells))
     link, nth = spread(counts[cell])
     pair = (np.cumsum(counts) - counts)[cell[link]] + nth

@@ -412,7 +412,7 @@ def _seems_alone(folder: Path, share: LocalCells) -> bool:
     if not np.isin(originals[share.cells.mask], originals[share.piece_places]).all():
         return False
     was_recorded = any(folder.glob(f"*.{xxhash.xxh3_128_hexdigest(codec.encode(owned))}.owned"))
-    is_so_by_the_run_file = np.array_equal(share.among(owned).repeats, share.repeats)
+    is_so_by_the_run_file = bool(np.all(share.among(owned).repeats == share.repeats))
     return is_so_by_the_run_file or not was_recorded
 
 
