@@ -166,6 +166,23 @@ def test_a_branch_from_after_it_does_not_skip_it(tmp_path):
     assert not chain.job(6, stand_in="--keep-mask").returncode
 
 
+def after_a_correction_in_part(folder, ranks):
+    """The job that follows, with other ranks. Of two missed values, the first was removed."""
+    chain, values = Chain(folder), np.ones((32, 2, 4))
+    values[:, 0] = np.nan
+    values[2, 0, [0, 3]] = 7
+    saved([dataset(values, days=range(32))], folder)
+    (folder / "sampling.py").write_text(FAILING_LAST + SMALL_SAMPLES)
+    assert has_stopped(chain.job(5, ranks=2))
+    values[2, 0, 0] = np.nan
+    saved([dataset(values, days=range(32))], folder)
+    return chain.job(6, "--redecompose", ranks=ranks)
+
+
+def test_a_record_that_is_corrected_in_part_is_not_skipped(tmp_path):
+    assert has_stopped(after_a_correction_in_part(tmp_path, 1))
+
+
 BETWEEN = {"every": "2d", "read": ', every = "1d", between = "linear"'}
 
 

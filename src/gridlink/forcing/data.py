@@ -264,7 +264,8 @@ class ForcingData:
                     f"record, give that file too. {_REMEDIES}"
                 )
         fields = {name: one.at(t) for name, one in series.items()}
-        _refuse_unforeseen(fields, cells == cell, cells, t)
+        masked = self._masked.get(self._outputs[output].grid, False)
+        _refuse_unforeseen(fields, (cells == cell) | masked, cells, t)
 
 
 def _grids(
