@@ -8,7 +8,8 @@
 
 **Cause.** For records with no bounds, a sum that was divided by a count was always a mean.
 
-**Fix.** An amount over a day or less stays a total, as it does with bounds.
+**Fix.** An amount over a day or less stays a total, as it does with bounds. That holds for the first variable of a file that CDO
+wrote last. Any other is still taken for a mean.
 
 **Cost.** Such a file is refused for an output whose period is not that of the parts.
 

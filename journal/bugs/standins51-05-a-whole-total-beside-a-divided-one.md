@@ -11,7 +11,7 @@
 
 **Fix.** The same rule says whether the variable went through the sum and its division. Otherwise it is refused.
 
-**Cost.** A divided total in a later variable is refused if another command has followed the sum.
+**Cost.** A divided total in a later variable, or in a file that xarray wrote last, is refused, as in 0.6.0.
 
 **Test.** `test_nor_is_such_a_total_taken_for_a_divided_one`,
 in tests/bindings/test_totals_and_means.py. It was seen to fail without the fix.

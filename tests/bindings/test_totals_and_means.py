@@ -311,7 +311,7 @@ def test_a_total_that_cdo_divided_into_the_outputs_periods_is_put_in_each(
     command, every, is_right, tmp_path
 ):
     days = np.arange(4.0)[:, None] + [0, 1]
-    files = monthly("time: sum", days, history=f"Mon: cdo {command} a.nc b.nc")
+    files = as_cdo_writes(monthly("time: sum", days, history=f"Mon: cdo {command} a.nc b.nc"))
     with nullcontext() if is_right else pytest.raises(ConfigError, match="is a sum over 1d"):
         assert put(opened(files, tmp_path, rain(every)), [0, 0.75, 1, 1.25]) == [1, 1, 2, 2]
 
@@ -337,6 +337,13 @@ def test_nor_is_such_a_total_taken_for_a_divided_one(command, tmp_path):
         opened(by_xarray_and_then_cdo(data, command), tmp_path, rain("6h"))
 
 
+@pytest.mark.parametrize("command", ["setday,1 -monmean", "merge -setday,1 -timselsum,30 r.nc"])
+def test_snapshots_in_a_later_variable_stay_so_whatever_wrote_the_file(command, tmp_path):
+    (data,) = redated(command, "time: point")
+    files = as_cdo_writes([data.rename(x="q").assign(x=data.x)])
+    assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
+
+
 def test_means_of_a_number_of_records_may_have_been_interpolated_by_xarray(tmp_path):
     files = redated("setday,1 -timselmean,30")
     assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
@@ -344,7 +351,7 @@ def test_means_of_a_number_of_records_may_have_been_interpolated_by_xarray(tmp_p
 
 def test_a_divided_total_is_held_though_it_was_dated_anew(tmp_path):
     history = "Mon: cdo divc,4 -settime,12:00:00 -daysum a.nc b.nc"
-    files = monthly("", None, np.arange(4) + 0.5, history)
+    files = as_cdo_writes(monthly("", None, np.arange(4) + 0.5, history))
     data = opened(files, tmp_path, rain("6h"), stamped="middle")
     assert put(data, [0, 0.75, 1, 1.25]) == [1, 1, 2, 2]
 

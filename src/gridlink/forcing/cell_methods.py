@@ -93,7 +93,7 @@ def periods_by_cdo(
     last, since = _last_step(file)
     if not last or last[1] or not (last[2] in _HOURS or _takes_all_records(last, since)):
         return None
-    if last[2] == "timsel" and _is_by_xarray(file, variable):
+    if last[2] == "timsel" and not _was_there(file, variable, since):
         return None  # It may have other times now, which only a known period would show.
     if not len(steps := np.diff(np.unique(stamps if len(stamps) > 1 else of_all_files()))):
         return None
@@ -141,14 +141,14 @@ def _is_as_cdo_left_it(file: File, variable: str) -> bool:
     """Whether no tool can have labelled it or put it there since the history's last statistic."""
     since = _last_step(file)[1]
     is_untouched = all(_is_by_cdo(line, _RELABELS) for line in since)
-    return is_untouched and not _is_by_xarray(file, variable) and _was_there(file, variable, since)
+    return is_untouched and _was_there(file, variable, since)
 
 
 def _was_there(file: File, variable: str, since: list[str]) -> bool:
     """At that step. xarray appends variables with no line, and a later CDO hides its traces."""
-    if variable == _first(file, variable):
-        return not any(map(_DROPS_VARIABLES.search, since[:-1]))
-    return len(since) == 1 and not _is_by_xarray(file, variable)
+    is_first = variable == _first(file, variable)
+    is_first &= not any(map(_DROPS_VARIABLES.search, since[:-1]))
+    return is_first and not _is_by_xarray(file, variable)
 
 
 def _is_divided_since(file: File) -> bool:
