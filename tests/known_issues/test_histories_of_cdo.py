@@ -21,6 +21,7 @@ def test_a_mean_of_totals_is_refused_in_a_merges_second_variable(tmp_path):
     [
         redated("setday,1 -monmean", "time: point"),
         by_xarray_and_then_cdo(*redated("setday,1 -monmean", "time: point"), "copy"),
+        redated("setday,1 -timselmean,30"),
         redated("mul mask.nc -setday,1 -monmean"),
     ],
 )
