@@ -73,21 +73,8 @@ def test_a_branch_goes_on_with_its_own_copy_of_the_archive(start_run):
         assert_daily_means(dataset(each.dir / "archive"), range(4))
 
 
-@pytest.mark.parametrize("is_noted", [True, False], ids=["anywhere", "beside it, after 0.6.0"])
-def test_and_with_its_own_copy_of_one_outside_the_runs_folder(start_run, tmp_path, is_noted):
-    run = start_run(text := with_archiver(2))
-    results(job(run, 0, 2, "--out", out := run.path / "out"))
-    if not is_noted:
-        shutil.rmtree(run.dir / "archive-folders")
-    copy = copy_of(start_run, run, text)
-    own = shutil.copytree(out, tmp_path / "own" if is_noted else copy.path / "out")
-    for each, folder, last in (copy, own, 3), (run, out, 4):
-        results(job(each, 2, last, "--out", folder))
-        assert_daily_means(dataset(folder), range(last))
-
-
 @pytest.mark.parametrize("is_moved", [False, True], ids=["beside a mirror", "moved"])
-def test_but_not_with_the_one_that_its_original_needs(start_run, tmp_path, is_moved):
+def test_but_not_with_an_outside_one_that_its_original_needs(start_run, tmp_path, is_moved):
     run, out, kept = start_run(text := with_archiver(1)), tmp_path / "out", tmp_path / "kept"
     results(job(run, 0, 1, "--out", kept))
     shutil.copytree(kept, out), results(job(run, 1, 2, "--out", out))
@@ -97,6 +84,30 @@ def test_but_not_with_the_one_that_its_original_needs(start_run, tmp_path, is_mo
         shutil.rmtree(kept), shutil.copytree(out, kept)
     (rank,) = job(copy_of(start_run, run, text), 2, 3, "--out", out)
     assert rank.wait() == 1 and "the one in" in rank.output
+
+
+def test_nor_with_one_that_its_original_has_left_for_another(start_run, tmp_path):
+    run = start_run(text := with_archiver(1))
+    results(job(run, 0, 2, "--out", out := tmp_path / "out"))
+    copy = copy_of(start_run, run, text)
+    results(job(run, 2, 3, "--out", tmp_path / "later"))
+    out = out.rename(tmp_path / "renamed")
+    (rank,) = job(copy, 2, 3, "--out", out)
+    assert rank.wait() == 1 and "the one in" in rank.output
+    assert len(names(out)) == 2
+
+
+def test_nor_with_that_of_a_backup_that_is_restored_and_has_yet_to_start(start_run, tmp_path):
+    run = start_run(text := with_archiver(1))
+    results(job(run, 0, 2, "--out", out := tmp_path / "out"))
+    shutil.copytree(removed := run.dir.rename(run.path / "removed"), run.dir, symlinks=True)
+    shutil.rmtree(removed)
+    (rank,) = job(copy := copy_of(start_run, run, text), 2, 3, "--out", out)
+    assert rank.wait() == 1 and "the one in" in rank.output
+    results(job(run, 2, 4, "--out", out))
+    assert_daily_means(dataset(out), range(4))
+    results(job(copy, 3, 3, "--out", own := tmp_path / "own"))
+    assert names(own)[-1] == names(out)[2]
 
 
 def test_two_runs_that_start_together_never_share_a_folder(start_run, tmp_path):

@@ -106,6 +106,20 @@ def test_nor_is_such_a_copy_the_original_of_a_restored_backup(start_run):
     assert RunFolder(run.dir).identify()[0] == manifest.identity
 
 
+def test_a_backup_that_is_restored_with_its_old_inode_is_the_original_of_its_copies(start_run):
+    """As above. Only its original tells a copy on another file system from a folder that moved."""
+    run = start_run(pair())
+    run.down()
+    manifest = run.folder.manifest()
+    shutil.copytree(removed := run.dir.rename(run.path / "removed"), run.dir, ignore=_sockets)
+    shutil.rmtree(removed)
+    home = replace(manifest.home, inode=run.dir.stat().st_ino)
+    RunFolder(run.dir).write_manifest(replace(manifest, home=home))
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        copy = shutil.copytree(run.dir, Path(place, "copy"))
+        assert RunFolder(copy).identify()[0].copy_of == (manifest.identity.run,)
+
+
 def test_a_call_that_is_made_before_a_restored_folder_has_started_is_answered_once_it_has(old):
     (folder := old.path / "disk0").rename(aside := old.path / "aside")
     shutil.copytree(aside, folder, ignore=_sockets)

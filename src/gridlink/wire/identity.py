@@ -112,8 +112,13 @@ def is_at_home(path: Path, home: Home) -> bool:
 
 def original_of(path: Path, home: Home, search: bool = False) -> Path | None:
     """The folder that this one is a copy of. With `search`, also if that has been renamed, or
-    put away in a folder beside it."""
-    if (os.fsencode(path.resolve()), path.stat().st_ino) == (home.path, home.inode):
+    put away in a folder beside it.
+
+    A `home` with no inode asks for any other folder that may start with its nonce. A backup that
+    has been restored in its own place is one.
+    """
+    is_in_place = os.fsencode(path.resolve()) == home.path
+    if is_in_place and path.stat().st_ino == home.inode:
         return None
     places = [Path(os.fsdecode(home.path))]
     for parent in {places[0].parent, path.resolve().parent} if search else ():
@@ -123,8 +128,14 @@ def original_of(path: Path, home: Home, search: bool = False) -> Path | None:
     for place in places:
         with suppress(OSError, ValueError, RecursionError, msgspec.DecodeError):
             theirs = _home_of(place)
-            at_home = theirs.nonce == home.nonce and theirs.inode == place.stat().st_ino
-            if at_home and not (_has_other_generation(place, theirs) or _same_folder(place, path)):
+            if theirs.nonce != home.nonce:
+                continue
+            at_home = theirs.inode == place.stat().st_ino
+            if not home.inode:
+                at_home |= theirs.path == os.fsencode(place.resolve())
+            elif is_in_place:  # Of two copies, the one in the run's own place is the run.
+                at_home = at_home and not _has_other_generation(place, theirs)
+            if at_home and not _same_folder(place, path):
                 return place
     return None
 

@@ -38,10 +38,9 @@ def _mark(handle: RunHandle, note: Path) -> Path:
     return note.with_suffix(f".{handle.inode}.inode")
 
 
-def known_folders(handle: RunHandle, run: str = "*") -> list[Path]:
+def known_folders(handle: RunHandle) -> list[Path]:
     """Any of them may be gone, or another run's by now."""
-    notes = handle.path.glob(f"{_NOTES}/*.{run}/*.path")
-    noted = (os.fsdecode(note.read_bytes()) for note in notes)
+    noted = (os.fsdecode(note.read_bytes()) for note in handle.path.glob(f"{_NOTES}/*/*.path"))
     return [StrictPath(handle.path, each) for each in sorted({"archive", *noted})]
 
 

@@ -2,7 +2,7 @@
 
 import hashlib
 import logging
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from functools import partial
 from os.path import basename, relpath
 from pathlib import Path
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from gridlink import Grid, Link, RunHandle
 from gridlink.apps.archive.drafts import Drafts, Extents
-from gridlink.apps.archive.folders import known_folders, note_folder, spare_folder
+from gridlink.apps.archive.folders import note_folder, spare_folder
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.level_names import keep_level_names, level_names
 from gridlink.apps.archive.machines_apart import excesses
@@ -22,7 +22,7 @@ from gridlink.apps.archive.months import take_back
 from gridlink.apps.archive.series import Series
 from gridlink.apps.archive.signatures import Signatures
 from gridlink.apps.archive.target import Target, bare
-from gridlink.apps.archive.writers import Writers, entries_in
+from gridlink.apps.archive.writers import Writers
 from gridlink.apps.archive.zarr_series import ZarrSeries
 from gridlink.dates import DAY, date_of, month_around
 from gridlink.errors import ConfigError, RunStopped
@@ -31,7 +31,6 @@ from gridlink.status import REWOUND
 from gridlink.util.durable import make_folder, write_whole
 from gridlink.util.exclusive import exclusively
 from gridlink.util.fence import Fence
-from gridlink.util.file_errors import StrictPath
 from gridlink.util.lives import Course
 from gridlink.util.own_files import ONLY_OWNER_WRITES
 
@@ -251,32 +250,12 @@ class Place:
             signed = Signatures(self.handle, self._work_folder(content), False).places()
             beside = [(place, str(self.handle.path.resolve())) for place in signed]
             for home in writers.home_of(run) or beside:
-                owner = self.handle.find_other(*home)
-                if owner and not self._is_copy_of_owners(owner, run):
+                if owner := self.handle.find_other(*home):
                     raise ConfigError(
                         f"{self.out} has {name} from another run, such as a copy of this one or "
                         f"its original: the one in {owner}. Choose another folder with --out: no "
                         "read is lost."
                     )
-
-    def _is_copy_of_owners(self, owner: Path, run: str) -> bool:
-        """Whether that run's folder has the archive elsewhere, with all that it wrote here.
-
-        It may have noted where. Or the two were copied or moved together.
-        """
-
-        def reach(out: Path) -> list[tuple[int, int]]:
-            entries = entries_in(out / HIDDEN / f"{self.coupling.name}.writers")
-            return sorted(((e.history, e.time) for e in entries if e.run == run), reverse=True)[:1]
-
-        out = self.out.resolve()
-        with suppress(PermissionError):
-            beside = StrictPath(owner.resolve(), relpath(out, self.handle.path.resolve()))
-            noted = known_folders(RunHandle(owner), run)
-            found = {each: out.samefile(each) for each in (*noted, beside) if each.exists()}
-            others = (each for each, is_this in found.items() if not is_this)
-            return not any(map(found.get, noted)) and any(reach(o) >= reach(out) for o in others)
-        return False
 
     def _take_back(self, first: int) -> None:
         """Every step can be repeated. The writers' entries say that all were made."""
