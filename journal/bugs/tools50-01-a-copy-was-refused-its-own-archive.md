@@ -1,19 +1,18 @@
-# A copied experiment was refused its own copy of the archive
+# Open: a copied experiment is refused its own copy of the archive
 
-`tools50/01`
+`tools50/01`, and `links51/03`, where the copy is rewound first.
 
 **Found by** an independent tester (a model) of the operator's tools. 0.6.0 went on.
 
-**How it showed.** A stopped experiment was copied with `cp -a`, with its run folder and the `--out` beside it. The copy's archiver was refused the copied archive.
+**How it shows.** A stopped experiment is copied with `cp -a`, with its run folder and the `--out` beside it. The copy's archiver is refused the copied archive.
+Nothing is lost: it goes on with a new `--out`. An archive inside the run's folder is not affected.
 
-**Cause.** A copy may not take over an outside archive while its original is in sight. That rule did not ask whether the folder was the original's at all.
+**Cause.** A copy may not take over an outside archive while its original is in sight. That rule does not ask whether the folder is the original's at all.
 
-**Fix.** The copy goes on if the original has not noted this folder as its own, and has another that reaches at least as far. That is looked for where the original has noted
-its archives, and at the same place beside it as this one has beside the copy. The second finds those that only 0.6.0 wrote, and experiments that were moved whole.
-An original's folder that was only renamed stays refused, as does one of which there is a mirror.
+**What failed.** [An attempt](../paths/a-copy-known-by-its-contents.patch) let the copy go on if the original had not noted this folder, and had another that reached at least as far.
+That is a likeness, and no proof: a copy [took its original's earlier `--out`](links51-01-a-copy-took-its-originals-earlier-out.md). It was undone. It had not helped a rewound copy either.
 
-**What is left.** If only 0.6.0 has run the original, and the copy's archive has another name or place, the original's cannot be found. The copy is refused, and needs a new `--out`.
+**Not built.** Equal entries would not tell a copy from an original that has a mirror. Nor would a recorded inode: an archive that is restored, or moved to another
+file system, has a new one, and is still the original's only one.
 
-**Cost.** A few looks at folders, in a copy's first job.
-
-**Tests.** `test_and_with_its_own_copy_of_one_outside_the_runs_folder`, in tests/apps/test_archive_jobs.py, seen to fail without the fix. The test after it holds what stays refused.
+**Test.** `test_a_copy_goes_on_with_its_own_copy_of_an_outside_archive`, in tests/known_issues/test_copied_experiments.py, is expected to fail.

@@ -8,7 +8,8 @@
 
 **Cause.** ext4 had given the spare the freed inode, and the search for an original went by the inode alone.
 
-**Fix.** It heeds the inode's generation too. So it stays open where `links41/01` does: on NFS, and for a backup by 0.6.0.
+**Fix.** For a folder in the run's own place, it heeds the inode's generation too, which proves that the spare is not the folder that last started.
+At first every search did, so [a copy missed a restored original](links51-02-a-copy-took-a-restored-runs-archive.md). It stays open where `links41/01` does: on NFS, and for a backup by 0.6.0.
 
 **Cost.** One `ioctl`, if such a folder is found.
 
