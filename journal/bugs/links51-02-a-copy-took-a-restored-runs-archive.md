@@ -1,4 +1,4 @@
-# Partly open: a copy of a run that had just been restored took its archive
+# A copy of a run that had just been restored took its archive (partly open)
 
 `links51/02`
 
@@ -10,7 +10,8 @@
 until the fix of [`tools50/04`](tools50-04-a-spare-backup-passed-for-the-original.md) heeded the inode's generation in every search.
 
 **Fix.** A folder with the owner's nonce, at the path that it records, is the owner whatever its inode: it would start as that run.
-The generation now rules out an original only for a folder that is itself in the run's place.
+A folder with another name and the recorded inode, but another generation, was not renamed: it becomes a run of its own.
+The first attempt lacked that, and failed where the copy was given the freed inode. The generation now rules out an original only for a folder that is itself in the run's place.
 
 **What is left.** If the restored folder has another inode, a copy of it on another file system keeps the `run_id`, so the first of the two to write has the archive.
 The same two folders result if a run is moved there and a copy is put in its old place. Then the far one is the run, and must keep its archive.
@@ -18,5 +19,5 @@ The same two folders result if a run is moved there and a copy is put in its old
 **Cost.** None in a run that has written its archive before.
 
 **Tests.** `test_nor_with_that_of_a_backup_that_is_restored_and_has_yet_to_start`, in tests/apps/test_archive_jobs.py, and
-`test_a_backup_that_is_restored_with_its_old_inode_is_the_original_of_its_copies`, in tests/launch/test_folders_name_their_run.py. Both were seen to fail without the fix.
+`test_a_backup_that_is_restored_with_its_old_inode_is_the_original_of_its_copies`, in tests/launch/test_folders_name_their_run.py, and the test before it. All were seen to fail without the fix.
 What is left has an expected failure in tests/known_issues/test_copied_experiments.py.

@@ -1,4 +1,4 @@
-# Open: a copied experiment is refused its own copy of the archive
+# A copied experiment is refused its own copy of the archive (open)
 
 `tools50/01`, and `links51/03`, where the copy is rewound first.
 

@@ -101,8 +101,9 @@ def test_nor_with_that_of_a_backup_that_is_restored_and_has_yet_to_start(start_r
     run = start_run(text := with_archiver(1))
     results(job(run, 0, 2, "--out", out := tmp_path / "out"))
     shutil.copytree(removed := run.dir.rename(run.path / "removed"), run.dir, symlinks=True)
+    copy = copy_of(start_run, run, text)
     shutil.rmtree(removed)
-    (rank,) = job(copy := copy_of(start_run, run, text), 2, 3, "--out", out)
+    (rank,) = job(copy, 2, 3, "--out", out)
     assert rank.wait() == 1 and "the one in" in rank.output
     results(job(run, 2, 4, "--out", out))
     assert_daily_means(dataset(out), range(4))

@@ -104,6 +104,7 @@ def test_nor_is_such_a_copy_the_original_of_a_restored_backup(start_run):
         RunFolder(place).write_manifest(replace(manifest, home=home))
     shutil.rmtree(removed)
     assert RunFolder(run.dir).identify()[0] == manifest.identity
+    assert RunFolder(spare).identify()[0].copy_of == (manifest.identity.run,)
 
 
 def test_a_backup_that_is_restored_with_its_old_inode_is_the_original_of_its_copies(start_run):

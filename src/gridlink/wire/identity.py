@@ -85,7 +85,8 @@ def _has_other_generation(path: Path, home: Home) -> bool:
 def was_rewritten(path: Path, home: Home) -> bool:
     """Whether it has another name and inode on the same file system, which no rename gives."""
     now = home_at(path, home.nonce)
-    return now.device == home.device and now.path != home.path and now.inode != home.inode
+    is_renamed = now.device == home.device and now.path != home.path
+    return is_renamed and (now.inode != home.inode or _has_other_generation(path, home))
 
 
 def is_unstarted(path: Path, home: Home) -> bool:
