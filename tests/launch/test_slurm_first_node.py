@@ -1,5 +1,7 @@
 """The loss of the node that runs a job's script requeues the job, and no `scancel` does."""
 
+import shutil
+
 import pytest
 
 from gridlink.launch.slurm.job import tells_of_signal
@@ -14,6 +16,11 @@ VERDICT = """
     do sleep 0.1; done
     scontrol show job 1 > verdict
     exit
+"""
+FAILING_SSTAT = """#!/bin/sh
+[ -e {run}/failures ] || {{ {sstat} "$@"; touch {run}/listed; exit; }}
+echo "sstat: error: problem getting step_layout for StepId=1.batch: Socket timed out" >&2
+echo >> {run}/failures
 """
 
 
@@ -60,12 +67,15 @@ def test_so_does_a_loss_after_the_run_has_stopped(at_step_6, submit):
 
 
 def test_so_does_a_quick_reboot_which_leaves_only_slurmd(at_step_6, submit):
+    """The witnesses are given five times `lost`."""
     steer = f"""{AT_STEP_6}
         for pid in $(ip netns pids node1); do
             grep -Eqsx 'slurmd|unshare|bash' /proc/$pid/comm || job="$job $pid"
         done
         kill -STOP $job; kill -KILL $job
-        {VERDICT}
+        timeout 30 sh -c 'while scontrol show job 1 | grep -q Restarts=0; do sleep 0.5; done'
+        scontrol show job 1 > verdict
+        exit
     """
     submit(run := at_step_6(lost="6s"), no_kill=True, steer=steer).result()
     assert was_requeued(run)
@@ -81,6 +91,19 @@ def test_a_script_goes_on_though_its_run_was_killed(at_step_6, submit):
         {VERDICT}
     """
     submit(run := at_step_6(lost="6s"), no_kill=True, within=work, steer=steer).result()
+    assert (run.path / "worked").exists() and not was_requeued(run)
+
+
+def test_so_does_one_that_has_moved_its_run_while_sstat_fails(at_step_6, submit):
+    """The script waits until sstat has failed over three times as often as would miss it."""
+    run = at_step_6(lost="6s")
+    (sstat := run.path / "bin" / "sstat").parent.mkdir()
+    sstat.write_text(FAILING_SSTAT.format(run=run.path, sstat=shutil.which("sstat")))
+    sstat.chmod(0o755)
+    work = "until [ -e listed ]; do sleep 0.1; done; mv run results; touch failures;"
+    work += " until [ $(wc -l <failures) -ge 20 ]; do sleep 0.1; done"
+    work = f"sed -i '/^status=/a {work}; touch worked; exit 0' chain.sbatch; rm hold-*;"
+    submit(run, no_kill=True, within=f"PATH={sstat.parent}:$PATH; {work}", steer=VERDICT).result()
     assert (run.path / "worked").exists() and not was_requeued(run)
 
 

@@ -37,6 +37,7 @@ _ANY_STEP = ("--mem=0", "--export=ALL")
 """With --mem=0 a step may use the job's memory, and takes none of it from the other steps."""
 _SERVICE = "gridlink.service"
 _RUNNING = re.compile(r"(?:RUNNING|RESIZING) (\S+) (\d+) (\S+)")
+_NO_SUCH_STEP = re.compile("not found running|No steps running")
 _NO_PLUGIN = r"\bMpiDefault = (none|\(null\))"
 """As old and new releases of Slurm print it."""
 
@@ -159,9 +160,17 @@ class Job:
         return self.nodes[0] in _hostnames(_ask(*self._squeue, "--format=%N")[0])
 
     def shows_script(self) -> bool:
-        """Whether the first node's slurmd lists the batch step. Some sites' never does."""
+        """Whether the first node's slurmd lists the batch step. Some sites' never does.
+
+        sstat exits with 0 even if it got no answer, so only its complaints tell of that.
+        """
         step = f"--jobs={os.environ['SLURM_JOB_ID']}.batch"
-        return bool(_ask("sstat", "--noheader", "--pidformat", step, answers=False))
+        answer = _call("sstat", "--noheader", "--pidformat", step)
+        if answer.stdout.split():
+            return True
+        if answer.returncode or not all(map(_NO_SUCH_STEP.search, answer.stderr.splitlines())):
+            raise GridlinkError(f"sstat failed: {answer.stderr.strip()}")
+        return False
 
     def standing(self) -> Standing:
         fields = "--Format=state:20,batchflag:5,restartcnt:10,requeue:5,reason:40;,exit_code:12"
@@ -383,11 +392,15 @@ def _hostnames(nodes: str) -> list[str]:
     return _ask("scontrol", "show", "hostnames", nodes)
 
 
-def _ask(*command: str, answers: bool = True) -> list[str]:
+def _call(*command: str) -> subprocess.CompletedProcess[str]:
     """Without the filters that a user's profile may set, which could hide this very job."""
     filters = ("SQUEUE_", "SINFO_", "SCANCEL_", "SLURM_CLUSTERS")
     env = {name: value for name, value in os.environ.items() if not name.startswith(filters)}
-    answer = subprocess.run(command, capture_output=True, text=True, check=False, env=env)
+    return subprocess.run(command, capture_output=True, text=True, check=False, env=env)
+
+
+def _ask(*command: str, answers: bool = True) -> list[str]:
+    answer = _call(*command)
     if answer.returncode or (answers and not answer.stdout.split()):
         raise GridlinkError(
             f"`{' '.join(command)}` failed: {answer.stderr.strip()} "
