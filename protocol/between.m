@@ -18,7 +18,7 @@ type
 
 var
   clock, next: Time;                 -- the model's next get, and the rank's next read
-  told, asked, has_cut, crashed, detached: boolean;
+  told, asked, has_cut, crashed, detached, gave_up: boolean;
   log: array [0..DEPTH] of Entry;    -- the calls that have no answer yet
   near, safe: Cursor;
   floor: Time;                       -- the producer has released the reads before this one
@@ -55,7 +55,7 @@ end;
 
 startstate begin
   clear log; clear near; clear safe; clock := 0; next := 0; floor := 0;
-  told := true; asked := false; has_cut := false; crashed := false; detached := false;
+  told := true; asked := false; has_cut := false; crashed := false; detached := false; gave_up := false;
 end;
 
 rule "the rank tells its position" !crashed & !told & log[DEPTH].kind = EMPTY ==>
@@ -82,6 +82,9 @@ rule "the rank's detach is recorded"
   & ((told & log[0].kind = EMPTY) | FLAW = detach_unawaited)
 ==> begin detached := true; end;
 
+rule "it is recorded though the holders have not answered" !crashed & !detached & (PERIOD > 1 | next = clock)
+==> begin detached := true; gave_up := true; end;
+
 rule "near applies an entry" !crashed ==> begin
   for i: 0..DEPTH do
     if log[i].kind != EMPTY & !log[i].applied then apply(near, log[i]); log[i].applied := true; return; end;
@@ -104,7 +107,8 @@ ruleset from_near: boolean do
   rule "the rank dies, and a new life joins" !crashed ==> var c: Cursor; begin
     if from_near then c := near; else c := safe; end;
     assert PERIOD = 1 | c.position + 1 >= clock "next_time repeats more than one read";
-    assert !detached | (PERIOD = 1 ? c.unread : c.position) = clock "a detached rank is told where it stopped";
+    assert !detached | (PERIOD = 1 ? c.unread : c.position) = clock
+      | (gave_up & (PERIOD = 1 ? c.unread : c.position) + 1 = clock) "a detached rank is told where it stopped";
     assert !has_cut | is_past(c) | floor <= CUT / PERIOD "what a restart at the cut needs is kept";
     assert has_cut | !is_past(c) "a model that stopped at the cut is refused";
     if has_cut then                  -- The run goes back.

@@ -14,9 +14,9 @@ a right model, which printed `next_time` at its start and made no more gets (`cu
 
 **Fix.** The holders send a detached rank the position that they have kept, and `next_time` gives that. To make it exact, `detach` first waits until both know
 the rank's last read, and after `gridlink detach` near takes it from the rank's words. An edit drops a detached component's cursors, so after one `next_time` raises
-`StepReleased`, as it already did after a close or a power cut. `protocol/between.m` has the rule, and its variant `detach_unawaited` breaks it.
+`StepReleased`, as it already did after a close or a power cut. `protocol/between.m` has the rule, and its variant `detach_unawaited` breaks it. It was wrong for merges at first (`cuts51/03`).
 
-**Cost.** `detach` takes one more round trip to the holders, and waits for a failover as `close` does. After an edit, a rank that had detached alone is told
+**Cost.** `detach` takes one more round trip to the holders, for which it waits a quarter of `timeouts.lost` at most (`cuts51/04`). After an edit, a rank that had detached alone is told
 its peers' position.
 
 **The seed.** The get's error was right: without checkpoints a detach is final at once, and stands until the run rewinds. The workload now

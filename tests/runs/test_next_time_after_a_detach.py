@@ -4,7 +4,7 @@ import pytest
 
 import gridlink
 from tests.harness import cli
-from tests.runs.stories import NORTH, SOUTH, Pending, pair, put, read
+from tests.runs.stories import NORTH, SOUTH, Pending, model, pair, put, read
 from tests.runs.test_redecompose import resume
 
 MANY = range(30, 200, 10)
@@ -62,3 +62,26 @@ def test_it_raises_if_an_edit_has_since_dropped_the_position(story):
     air = resume(run, pair({"ranks": 2})).link("air")
     with pytest.raises(gridlink.StepReleased, match="detached"):
         air.next_time("ocean")
+
+
+@pytest.mark.parametrize(
+    "parts", ['a = "ocean.out", b = "ice.out"', 'a = "ice.out", b = "ocean.out"']
+)
+def test_a_merge_stopped_at_the_get_that_one_part_held_up(story, parts):
+    producers = model("ocean", puts=True) + model("ice", puts=True)
+    run = story(f"{producers}{model('air')}inputs.sea.merge = {{ {parts} }}\n")
+    ocean, ice, air = run.link("ocean"), run.link("ice"), run.link("air")
+    put(ocean, 0, 10, 20), put(ice, 0, 10), air.get("sea", 0), air.get("sea", 10)
+    with pytest.raises(gridlink.Timeout):
+        air.get("sea", 20, timeout=1)
+    air.detach(), air.abort()
+    assert run.link("air").next_time("sea") == 20
+
+
+def test_a_rank_frees_its_producer_though_its_own_holders_are_dead(story):
+    settings = 'timeouts.lost = 5\nstorage.durability = "memory"\n'
+    run = story(settings + pair(), brokers=6)
+    ocean, air = run.link("ocean", broker="b0"), run.link("air", broker="b4")
+    put(ocean, 0, 10, 20), read(air, 0, 10, 20)
+    run.kill_broker(*run.holders("air"))
+    air.detach(), put(ocean, *MANY)

@@ -67,6 +67,8 @@ class MergedInput:
             return self.cursor.next
         held, every = self._held, self.coupling.input.every
         times = {each: held[each] if each in held else each.next_time() for each in self.cursors}
+        if self.cursor.is_detached:  # Some parts may be past a get that failed.
+            return min(times.values())
         # A lost machine may leave one part past the read that was under way, and another short
         # of it. So this is the earliest of their times at which all of them can begin.
         oldest = (t - every if each.can_repeat(t - every) else t for each, t in times.items())

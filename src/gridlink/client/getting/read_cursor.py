@@ -56,7 +56,7 @@ class ReadCursor:
             self._standing = min(self.offered, coupling.round_up(session.restart_time))
         self.finished = joined.finished.get(name, 0)
         self.skipped_to = 0
-        self._detached = name not in joined.inputs
+        self.is_detached = name not in joined.inputs
         self._ended_at = joined.ended.get(name, first)
         self._begin = guest_begin or 0
         self._may_have_gaps = guest_begin is not None or joined.resumed
@@ -92,7 +92,7 @@ class ReadCursor:
     @property
     def made_before(self) -> int:
         """Reads before this time are known to have been made."""
-        if self._detached:
+        if self.is_detached:
             return m.ANY
         return self._reach if self.is_initial else max(self.next or 0, self._unread)
 
@@ -144,7 +144,7 @@ class ReadCursor:
         """Raises unless this life may now make that read of a put."""
         session = self._session
         self.check_exists(time)
-        if self._detached:
+        if self.is_detached:
             return  # The holders refuse any read, and say why.
         self.check_next(time)
         if time < (oldest := self.oldest_kept):
