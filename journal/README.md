@@ -186,6 +186,7 @@ describes today's system.
 | [frames-over-out](paths/frames-over-out.patch) | [The rank's side of the usual step](the-usual-get.md) |
 | [fused-put-and-get](paths/fused-put-and-get.patch) | [Rebuilding the step](the-step.md) |
 | [likeliest-laggard](paths/likeliest-laggard.patch) | [Where the step goes](where-the-step-goes.md) |
+| [more-guesses-from-cdos-history](paths/more-guesses-from-cdos-history.patch) | [Three guesses from CDO's history were undone](bugs/standins52-guesses-that-were-undone.md) |
 | [more-time-for-a-broker-that-keeps-coming-back](paths/more-time-for-a-broker-that-keeps-coming-back.patch) | [A shard keeps returning to a saturated link](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
 | [no-return-to-an-unsteady-broker](paths/no-return-to-an-unsteady-broker.patch) | [A shard keeps returning to a machine whose link is saturated](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
 | [note-beside-a-moved-folder](paths/note-beside-a-moved-folder.patch) | [A backup from just after a move](bugs/clients40-09-a-backup-from-just-after-a-move.md) |

@@ -11,6 +11,9 @@ refused for a daily output as "a sum over 31d". So were `divdpm -monsum` and `di
 **Fix.** The sum counts as a mean if the only arithmetic since, besides offsets and powers of ten, is one division of the data: by the
 same sum of something else, or by the days of the month or year. For a state, such as a temperature, any file or count will do.
 
+It holds only for the file's first variable: at first it also made a mean of rain that xarray had added (`standins52/04`, tested by
+`test_an_amount_beside_a_weighted_mean_may_be_a_total`).
+
 **Rejected.** Taking every division for an average. Rain that is divided by a mask, or by 3600 for its units, is still a total.
 So a weighted mean in metres that was made in several commands is still refused, and the message gives the remedy. So is any such mean
 that says `time: sum`, as in 0.6.0.

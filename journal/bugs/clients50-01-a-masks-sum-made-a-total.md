@@ -9,7 +9,7 @@ job exited with 0. For a 6-hourly output they were refused.
 
 **Cause.** [The mask was taken out of the command](values43-03-cdo-history-with-a-mask.md) only for records with no bounds.
 
-**Fix.** It is taken out once, where the history is read. So is whatever went into a comparison, such as `gtc,0`, since
+**Fix.** It is taken out once, where the history is read. So is a comparison, such as `gtc,0`, that a `mul` has followed, since
 `mul -gtc,0 -timsum ice.nc sst.nc` had the same fault. The count of a mask's operands now knows `ifthenelse`, brackets, and operators
 that read no file, such as `topo`. Without that, `ifthen -gtc,0 -topo -monsum` would have lost its true sum.
 

@@ -9,7 +9,10 @@
 
 **Cause.** A file took the comparison's place, so the data's sum seemed to be another operand's.
 
-**Fix.** `mul` of a comparison is a mask, and is left out of the command with it, as `ifthen` is.
+**Fix.** A comparison that a `mul` has followed is left out, with no file in its place. Any other stays.
+
+**Wrong guess.** Dropping only a `mul` right before it. That missed a mask that was remapped (`standins52/02`), and the flags of
+`gtc,60 -daysum` were still blended (`standins52/06`). Each has a case in the same file of tests.
 
 **Cost.** None.
 

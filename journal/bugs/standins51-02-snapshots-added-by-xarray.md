@@ -9,12 +9,9 @@ means of labelled snapshots (`clients40/04`).
 
 **Cause.** xarray writes no line of history, and is known only by its coordinates' fill values, which CDO drops.
 
-**Fix.** The history overrules the label only for the file's first variable, and only if no newer command has dropped any.
+**Fix.** The change was [undone](standins52-guesses-that-were-undone.md), after a narrower one had failed too.
 
-**Wrong guess.** That every variable went through the statistic if that is the newest command. xarray can write with no fill values.
-
-**Cost.** Means that say `time: point` in a later variable pass for snapshots again, as in 0.6.0.
-The two kinds of file look alike. That is a further case of `clients40/04`, with an expected failure.
+**Cost.** The bug that it had fixed is open again.
 
 **Test.** `test_snapshots_that_xarray_may_have_added_stay_so_after_cdo`,
 in tests/bindings/test_totals_and_means.py. It was seen to fail without the fix.

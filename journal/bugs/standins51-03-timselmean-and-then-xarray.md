@@ -9,10 +9,9 @@
 
 **Cause.** The history does not give the period of `timselmean`, so any spacing fitted it.
 
-**Fix.** It counts only for the first variable of a file that xarray has not written since.
+**Fix.** The change was [undone](standins52-guesses-that-were-undone.md), after a narrower one had failed too.
 
-**Cost.** Such means in a later variable, or that xarray only copied, pass for snapshots, as in 0.6.0. If CDO has written the interpolated file again, the
-stand-in asks for `--stamped`, and `instant` is the answer.
+**Cost.** The bug that it had fixed is open again.
 
 **Test.** `test_means_of_a_number_of_records_may_have_been_interpolated_by_xarray`,
 in tests/bindings/test_totals_and_means.py. It was seen to fail without the fix.

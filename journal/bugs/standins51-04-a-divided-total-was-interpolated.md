@@ -1,4 +1,4 @@
-# A quarter of a daily total was interpolated
+# A quarter of a daily total was interpolated (open)
 
 `standins51/04`
 
@@ -8,10 +8,7 @@
 
 **Cause.** For records with no bounds, a sum that was divided by a count was always a mean.
 
-**Fix.** An amount over a day or less stays a total, as it does with bounds. That holds for the first variable of a file that CDO
-wrote last. Any other is still taken for a mean.
+**Tried, and [undone](standins52-guesses-that-were-undone.md).** Keeping it a total if it is an amount. That refused a daily mean of sea level, made the
+same way. 0.6.0 interpolates it too. The label `time: sum` avoids it.
 
-**Cost.** Such a file is refused for an output whose period is not that of the parts.
-
-**Test.** `test_a_divided_total_is_held_though_it_was_dated_anew`,
-in tests/bindings/test_totals_and_means.py. It was seen to fail without the fix.
+**Test.** An expected failure in tests/known_issues/test_histories_of_cdo.py.

@@ -9,9 +9,9 @@
 
 **Cause.** As for [snapshots](standins51-02-snapshots-added-by-xarray.md), CDO hid that xarray had written the file.
 
-**Fix.** The same rule says whether the variable went through the sum and its division. Otherwise it is refused.
+**Fix.** The change was [undone](standins52-guesses-that-were-undone.md), after a narrower one had failed too.
 
-**Cost.** A divided total in a later variable, or in a file that xarray wrote last, is refused, as in 0.6.0.
+**Cost.** The bug that it had fixed is open again.
 
 **Test.** `test_nor_is_such_a_total_taken_for_a_divided_one`,
 in tests/bindings/test_totals_and_means.py. It was seen to fail without the fix.

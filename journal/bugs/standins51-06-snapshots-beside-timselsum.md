@@ -10,12 +10,9 @@ a possible total. `--stamped instant` did not help.
 
 **Cause.** `timselsum` now counted for every variable of the file.
 
-**Fix.** It counts [only for the first](standins51-02-snapshots-added-by-xarray.md).
+**Fix.** The change was [undone](standins52-guesses-that-were-undone.md), after a narrower one had failed too.
 
-**Rejected.** Letting `time: point` stand behind `daysum` too. CDO copies that label to its sums, so rain would pass for snapshots.
-That refusal stays, and its message gives the remedy.
-
-**Cost.** None beyond that of the rule.
+**Cost.** The bug that it had fixed is open again.
 
 **Test.** `test_snapshots_in_a_later_variable_stay_so_whatever_wrote_the_file`, in tests/bindings/test_totals_and_means.py. It was
 seen to fail without the fix.

@@ -50,6 +50,7 @@ TOTALS = [
     monthly("time: mean", history="Mon: cdo mul -gtc,0 -timmean m.nc -monsum a.nc b.nc"),
     monthly("time: mean", history="Mon: cdo mul -gec,1 b.nc b.nc c.nc\nMon: cdo monsum a.nc b.nc"),
     monthly("time: mean", history="Mon: cdo monsum -gtc,1 a.nc b.nc"),
+    monthly("time: mean", history="Mon: cdo gtc,60 -monsum a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo ifthen -gtc,0 -timmean m.nc a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo muldpm -monmean a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo mulc,30 -monmean a.nc b.nc"),
@@ -165,6 +166,11 @@ def test_an_amount_that_may_have_been_summed_is_asked_about(files, tmp_path):
         opened(files, tmp_path, rain("1month"))
 
 
+def test_an_amount_beside_a_weighted_mean_may_be_a_total(tmp_path):
+    with pytest.raises(ConfigError, match="is a sum over 31d"):
+        opened(after_rain("mm", "div -monsum w.nc -monsum"), tmp_path, rain("1d"))
+
+
 @pytest.mark.parametrize("units", ["W m-2", "W m**-2", "kW/m2", "N m-2", "W m**-2 s", "Wh m-2"])
 def test_what_had_accumulated_is_no_total_in_the_units_of_a_rate(units, tmp_path):
     files = [uniform([0, 2, 4], [0, 1, 2], attrs={"GRIB_stepType": "accum"}, units=units)]
@@ -259,24 +265,6 @@ def as_cdo_writes(files):
     return files
 
 
-@pytest.mark.parametrize(("stamped", "value"), [(None, None), ("start", 1.5), ("instant", 1.9758)])
-@pytest.mark.parametrize(
-    ("command", "method"),
-    [
-        ("setday,1 -monmean", "time: point"),
-        ("setday,1 -timselmean,30", ""),
-        ("seldate,2030-01-01,2030-12-31 -setday,1 -timselmean,30,2", "time: point"),
-    ],
-)
-def test_so_are_means_of_snapshots_and_of_a_number_of_records(
-    command, method, stamped, value, tmp_path
-):
-    files = as_cdo_writes(redated(command, method))
-    with nullcontext() if stamped else pytest.raises(ConfigError, match="--stamped start"):
-        data = opened(files, tmp_path, rain("1d"), stamped=stamped)
-        assert data.at("out", 121 * DAY // 4)["x"].mean() == pytest.approx(value, 1e-4)
-
-
 @pytest.mark.parametrize(
     "command",
     [
@@ -295,25 +283,10 @@ def test_a_label_of_snapshots_stands_where_the_history_leaves_room_for_it(comman
     assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
 
 
-@pytest.mark.parametrize(
-    ("command", "every", "is_right"),
-    [
-        ("-divc,4 -daysum", "6h", True),
-        ("divc,24 b.nc c.nc\nMon: cdo daysum", "1h", True),
-        ("-divc,4 -daysum", "3h", False),
-        ("-mulc,4 -divc,4 -daysum", "6h", False),
-        ("-daysum -divc,4", "6h", False),
-        ("-divc,10 -daysum", "144min", False),
-        ("merge -divc,4 -daysum y.nc", "6h", False),
-    ],
-)
-def test_a_total_that_cdo_divided_into_the_outputs_periods_is_put_in_each(
-    command, every, is_right, tmp_path
-):
-    days = np.arange(4.0)[:, None] + [0, 1]
-    files = as_cdo_writes(monthly("time: sum", days, history=f"Mon: cdo {command} a.nc b.nc"))
-    with nullcontext() if is_right else pytest.raises(ConfigError, match="is a sum over 1d"):
-        assert put(opened(files, tmp_path, rain(every)), [0, 0.75, 1, 1.25]) == [1, 1, 2, 2]
+def test_a_mean_in_metres_may_be_a_days_sum_divided_by_its_hours(tmp_path):
+    history = "Mon: cdo divc,24 -settime,12:00:00 -daysum a.nc b.nc"
+    files = as_cdo_writes(monthly("time: mean", None, np.arange(4) + 0.5, history))
+    assert put(opened(files, tmp_path, rain("6h")), [1]) == [1.5]
 
 
 def by_xarray_and_then_cdo(data, command):
@@ -349,18 +322,11 @@ def test_means_of_a_number_of_records_may_have_been_interpolated_by_xarray(tmp_p
     assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
 
 
-def test_a_divided_total_is_held_though_it_was_dated_anew(tmp_path):
-    history = "Mon: cdo divc,4 -settime,12:00:00 -daysum a.nc b.nc"
-    files = as_cdo_writes(monthly("", None, np.arange(4) + 0.5, history))
-    data = opened(files, tmp_path, rain("6h"), stamped="middle")
-    assert put(data, [0, 0.75, 1, 1.25]) == [1, 1, 2, 2]
-
-
 @pytest.mark.parametrize(
     ("files", "why"),
     [
-        (as_cdo_writes(redated("setday,1 -monsum", "time: point")), "is a sum over 31d"),
         (redated("mul -gtc,1 -setday,1 -monsum a.nc -setday,1 -monsum"), "is a sum over 31d"),
+        (redated("mul -setctomiss,0 -gtc,0 -topo -setday,1 -monsum"), "is a sum over 31d"),
         (redated("setday,1 -monsum"), "is a sum over 31d"),
         (redated("setday,1 -monsum", "time: mean"), "is a sum over 31d"),
         (redated("setday,1 -monmean", "time: sum"), "mean of shorter sums"),

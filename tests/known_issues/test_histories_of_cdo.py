@@ -1,10 +1,11 @@
 """Open bugs of forcing files whose records only CDO's history tells of."""
 
+import numpy as np
 import pytest
 
 from gridlink import ConfigError
-from tests.bindings.test_forcing_dates import opened
-from tests.bindings.test_totals_and_means import by_xarray_and_then_cdo, monthly, rain, redated
+from tests.bindings.test_forcing_dates import opened, put
+from tests.bindings.test_totals_and_means import as_cdo_writes, monthly, rain, redated
 from tests.known_issues.verdict import open_bug, outcome, promised
 
 
@@ -20,7 +21,7 @@ def test_a_mean_of_totals_is_refused_in_a_merges_second_variable(tmp_path):
     "files",
     [
         redated("setday,1 -monmean", "time: point"),
-        by_xarray_and_then_cdo(*redated("setday,1 -monmean", "time: point"), "copy"),
+        as_cdo_writes(redated("setday,1 -monmean", "time: point")),
         redated("setday,1 -timselmean,30"),
         redated("mul mask.nc -setday,1 -monmean"),
     ],
@@ -29,3 +30,18 @@ def test_a_mean_of_totals_is_refused_in_a_merges_second_variable(tmp_path):
 def test_all_means_that_cdo_has_dated_anew_are_asked_about(files, tmp_path):
     got = outcome(opened, files, tmp_path, rain("1d"))
     promised(isinstance(got, ConfigError), "they are put as snapshots")
+
+
+@open_bug("a-part-of-a-daily-total")
+def test_a_quarter_of_a_daily_total_is_put_every_six_hours(tmp_path):
+    days = np.arange(4.0)[:, None] + [0, 1]
+    files = monthly("time: sum", days, history="Mon: cdo -divc,4 -daysum a.nc b.nc")
+    got = outcome(opened, files, tmp_path, rain("6h"))
+    promised(not isinstance(got, ConfigError), got)
+
+
+@open_bug("standins51/04")
+def test_it_is_not_interpolated_if_it_was_dated_anew(tmp_path):
+    history = "Mon: cdo divc,4 -settime,12:00:00 -daysum a.nc b.nc"
+    got = outcome(opened, monthly("", None, np.arange(4) + 0.5, history), tmp_path, rain("6h"))
+    promised(isinstance(got, ConfigError) or put(got, [1]) == [2], "it is blended with day 0")

@@ -7,7 +7,6 @@ from itertools import takewhile
 import numpy as np
 
 from gridlink.config.units import measures
-from gridlink.dates import DAY
 from gridlink.grids.arrays import Ints
 from gridlink.grids.files.netcdf import File
 
@@ -28,10 +27,6 @@ _OF_NONE = re.compile(r"-(topo|temp|mask|const|random|for|seq|stdatm)(,.*)?")
 _OF_TWO = re.compile(r"-(add|sub|mul|div|min|max|[gl][te]|eq|ne|if(not)?then)")
 _DROPS_VARIABLES = re.compile(r"\b((sel|del|split)(name|var|code|param)|select|delete|expr|ncks)")
 _DIVISION = re.compile(r"[ -]div(?:dp[my]|c,(\d+)(?:\.0*)?) ")
-_IN_A_ROW = re.compile(r",(?!1\b)\d+(,\d+(,0)?)? ")
-"""The parameters of `timselmean`: several records at a time, and none skipped between."""
-_THINS = re.compile(r"[ -](sel|split)(time|hour|day|s?mon|seas|sel)|[ -](select|delete)")
-_RELABELS = re.compile(r"cell_methods|[ -](replace|setattribute,FILE|setpartab)")
 _ARITHMETIC = re.compile(r"[ -]((?:mul|div|add|sub|a?expr|ens|merge |replace)\S*)")
 _CONVERSION = re.compile(r"(add|sub)c,.*|(mul|div)c,(10*|0\.0*1)")
 _A_SUM = re.compile(r" -?([yd]?(?:hour|day|mon|seas|year|tim|timsel|run)sum)[ ,]")
@@ -70,7 +65,8 @@ def after_cdo(file: File, variable: str, method: str, stamps: Ints, bounds: Ints
     A mean that it dated amid its snapshots stays there: their own bounds may all lie to one side.
     """
     last, is_merged = _last_by_cdo(file, bounds)
-    if last == "sum" and method != last and _is_a_mean_again(file, variable):
+    is_own_sum = last == "sum" and _has_the_history(file, variable, is_merged)
+    if is_own_sum and method != last and _is_a_mean_again(file, variable):
         last = "mean"
     if last == "sum":
         is_summed = method == last or _was_summed(file, variable, method, is_merged)
@@ -82,73 +78,29 @@ def after_cdo(file: File, variable: str, method: str, stamps: Ints, bounds: Ints
     return last if last and method == "point" and not (is_amid or is_merged) else method
 
 
-def periods_by_cdo(
-    file: File, variable: str, stamps: Ints, of_all_files: Callable[[], Ints]
-) -> Ints | None:
+def periods_by_cdo(file: File, stamps: Ints, of_all_files: Callable[[], Ints]) -> Ints | None:
     """For records with no bounds: one step from each, if the history shows a statistic of that.
 
     CDO writes no bounds if it has dated them anew in the same command, as in `setday,1 -monmean`.
     Another operand's statistic shows nothing, nor does a mask's.
     """
-    last, since = _last_step(file)
-    if not last or last[1] or not (last[2] in _HOURS or _takes_all_records(last, since)):
+    found = (step for line in _commands(file) for step in _own_steps(line, 0, _OR_NEW_TIMES))
+    if not (last := next(found, None)) or last[1] or last[2] not in _HOURS:
         return None
-    if last[2] == "timsel" and not _was_there(file, variable, since):
-        return None  # It may have other times now, which only a known period would show.
     if not len(steps := np.diff(np.unique(stamps if len(stamps) > 1 else of_all_files()))):
         return None
     width = int(np.sort(steps)[len(steps) // 2])
-    is_theirs = last[2] == "timsel" or abs(_HOURS[last[2]] * 3600 - width) < width / 10
+    is_theirs = abs(_HOURS[last[2]] * 3600 - width) < width / 10
     return np.column_stack([stamps, stamps + width]) if is_theirs else None
 
 
-def _last_step(file: File) -> tuple[re.Match[str] | None, list[str]]:
-    """The last statistic or interpolation, and what has been done since, by line."""
-    lines = _history(file).splitlines()
-    for number, line in enumerate(lines):
-        for step in _own_steps(line, 0, _OR_NEW_TIMES) if "cdo " in line else ():
-            return step, [*lines[:number], line[: step.start()]]
-    return None, lines
-
-
-def _takes_all_records(step: re.Match[str], since: list[str]) -> bool:
-    """Whether it is like `timselmean,24`, whose period is the spacing if none was left out."""
-    is_of_several = step[2] == "timsel" and _IN_A_ROW.match(step.string, step.end())
-    return bool(is_of_several) and all(_is_by_cdo(line, _THINS) for line in since)
-
-
-def _is_by_cdo(line: str, but_not: re.Pattern[str]) -> bool:
-    return "cdo " in line and not but_not.search(line)
-
-
 def unbounded_after_cdo(file: File, variable: str, method: str, periods: Ints) -> str:
-    """As `after_cdo`. A label of snapshots stands if it may have been given since the statistic."""
+    """As `after_cdo`. A label of snapshots stands, since it is then the only way to say so."""
     found = after_cdo(file, variable, method or "point", periods[:, 0], periods)
     may_be_merged = _is_by_xarray(file, variable) and variable != _first(file, variable)
-    is_snapshot = method == "point" and not _is_as_cdo_left_it(file, variable)
-    if is_snapshot or found == "point" or (may_be_merged and not method and found != "sum"):
+    if "point" in (method, found) or (may_be_merged and not method and found != "sum"):
         return method
-    is_daily_amount = np.ptp(periods[0]) <= DAY and measures(
-        file.text(variable, "units"), *_AMOUNTS
-    )
-    is_shared_out = is_daily_amount and parts_by_cdo(file, variable) > 1
-    if found == "sum" and _is_divided_since(file) and not is_shared_out:
-        return "mean" if method in ("", "point") else method
-    return found
-
-
-def _is_as_cdo_left_it(file: File, variable: str) -> bool:
-    """Whether no tool can have labelled it or put it there since the history's last statistic."""
-    since = _last_step(file)[1]
-    is_untouched = all(_is_by_cdo(line, _RELABELS) for line in since)
-    return is_untouched and _was_there(file, variable, since)
-
-
-def _was_there(file: File, variable: str, since: list[str]) -> bool:
-    """At that step. xarray appends variables with no line, and a later CDO hides its traces."""
-    is_first = variable == _first(file, variable)
-    is_first &= not any(map(_DROPS_VARIABLES.search, since[:-1]))
-    return is_first and not _is_by_xarray(file, variable)
+    return (method or "mean") if found == "sum" and _is_divided_since(file) else found
 
 
 def _is_divided_since(file: File) -> bool:
@@ -178,16 +130,6 @@ def _is_a_mean_again(file: File, variable: str) -> bool:
         return is_state or bool(re.search(rf"div{re.escape(summed[0])}.*{summed[1]}[ ,]", line))
     count = _DIVISION.fullmatch(f" {steps[0]} ") if len(steps) == 1 else None
     return bool(count and (not count[1] or (is_state and _is_a_count(float(count[1])))))
-
-
-def parts_by_cdo(file: File, variable: str) -> int:
-    """The count by which it was divided, if that is the only arithmetic since CDO's sum. Or 1."""
-    last, since = _last_step(file)
-    steps = _ARITHMETIC.findall(" ".join(since) + " ")
-    count = _DIVISION.fullmatch(f" {steps[0]} ") if len(steps) == 1 else None
-    is_own = _was_there(file, variable, since)
-    is_known = last and last[3] == "sum" and is_own and all("cdo " in line for line in since)
-    return int(count[1]) if is_known and count and _is_a_count(float(count[1] or 0)) else 1
 
 
 def _last_by_cdo(file: File, bounds: Ints) -> tuple[str, bool]:
@@ -288,35 +230,29 @@ def _is_a_count(factor: float) -> bool:
 
 def _history(file: File) -> str:
     """The newest line comes first. What went into a mask is left out."""
-    lines = file.text(None, "history").splitlines()
-    return "\n".join(_unmasked(line) if "cdo " in line else line for line in lines)
+    found = ""
+    for line in file.text(None, "history").splitlines():
+        found += (_unmasked(line, found) if "cdo " in line else line) + "\n"
+    return found
 
 
 def _commands(file: File) -> list[str]:
     return [line for line in _history(file).splitlines() if "cdo " in line]
 
 
-def _unmasked(line: str) -> str:
-    """Without each `ifthen`, or `mul` of a comparison, and its first operand.
-
-    A file takes the place of any other comparison.
-    """
-    words: list[str] = []
-    files = 0
+def _unmasked(line: str, newer: str) -> str:
+    """Without each `ifthen` and its first operand, or any comparison that a `mul` has followed."""
+    kept, files = "", 0
     for word in line.split():
         if files:
             files += _operands(word) - 1
         elif _MASKING.fullmatch(word):
             files = 1
-        elif found := _COMPARING.fullmatch(word):
+        elif (found := _COMPARING.fullmatch(word)) and re.search("[ -]mul ", newer + kept):
             files = 1 if found[2] else 2
-            if words[-1:] in (["mul"], ["-mul"]):
-                words.pop()
-            else:
-                words.append("mask.nc")
         else:
-            words.append(word)
-    return " ".join(words) + " "
+            kept += word + " "
+    return kept
 
 
 def _operands(word: str) -> int:

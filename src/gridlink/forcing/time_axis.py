@@ -106,8 +106,7 @@ def read_axis(
     has_bounds, methods = (seconds[:, 1] < seconds[:, 2]).any(), time_methods(file, variable, name)
     method, labels = over_its_bounds(methods), file.text(variable, "cell_methods").lower()
     is_unlabelled = not (method or is_snapshot_by_default(file, variable, name))
-    stated = method
-    periods = None if bounds else periods_by_cdo(file, variable, seconds[:, 0], all_stamps)
+    stated, periods = method, None if bounds else periods_by_cdo(file, seconds[:, 0], all_stamps)
     if has_bounds:
         method = after_cdo(file, variable, method, seconds[:, 0], seconds[:, 1:])
     elif periods is not None:
@@ -121,7 +120,7 @@ def read_axis(
         within_days=methods[0] if methods and re.search("(within|over) days", labels) else "",
         is_unlabelled=is_unlabelled,
         periods=periods,
-        is_inferred=method != stated and stated in ("", "point") and not has_bounds,
+        is_inferred=bool(method) and not (stated or has_bounds),
     )
 
 

@@ -1,7 +1,6 @@
 """Sums over time, such as rain in mm. Each put must be one whole total."""
 
 from collections.abc import Sequence
-from functools import cache
 
 import cftime
 import numpy as np
@@ -12,11 +11,11 @@ from gridlink.config.times.periods import Period
 from gridlink.config.units import is_rate
 from gridlink.dates import DAY
 from gridlink.errors import ConfigError
-from gridlink.forcing.cell_methods import is_mean_by_cdo, parts_by_cdo
+from gridlink.forcing.cell_methods import is_mean_by_cdo
 from gridlink.forcing.cycle import any_year
 from gridlink.forcing.records import Record
 from gridlink.forcing.time_axis import TimeAxis
-from gridlink.grids.files.netcdf import File, open_file
+from gridlink.grids.files.netcdf import File
 
 
 def is_total(record: Record) -> bool:
@@ -63,16 +62,9 @@ def without_part_totals(records: list[Record], every: Period, units: str) -> lis
 
 def refuse_other_periods(records: Sequence[Record], every: Period, units: str) -> None:
     """`every` is the output's period, and the records' times count in `units`."""
-
-    @cache
-    def parts(field: StoredField) -> int:
-        with open_file(field.path) as file:
-            return parts_by_cdo(file, field.variable)
-
     for record in filter(is_total, records):
         length = record.end - record.begin if record.method == "sum" else DAY
-        is_whole = length in (0, every) or _lasts(record, every, units)
-        if not is_whole and length / parts(record.field) != every:
+        if length not in (0, every) and not _lasts(record, every, units):
             raise ConfigError(
                 f"{record.field} is a sum over {duration_text(length)}, but would be put every "
                 f"{duration_text(every)}. Divide it into a rate, with units that say so. If it is "
