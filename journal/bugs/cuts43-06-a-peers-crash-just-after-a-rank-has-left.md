@@ -10,6 +10,7 @@ raised `StepReleased`, and the job failed. Nothing was lost, and the next job fi
 **Cause.** The supervisor did without such a rank only at its first try, or once checkpoints had left it behind. The group's restart counts as a try.
 
 **Fix.** It also does if that rank has finished once since the run last went back: its command gave 0, and the coordinator has accepted that.
+That covered only `recover = "alone"`. Under `"together"` the crash itself sends the run back: see `cuts51/02`.
 
 **Not chosen.** To count only a rank's own crashes as tries. A rank that the group's restart ended in its last work would then pass for finished. That job still fails.
 

@@ -1,7 +1,7 @@
 """A peer's crash restarts a rank that has detached. The job needs it only if it had work left."""
 
 from tests.launch.test_what_counts_as_finished import job, notes
-from tests.runs.test_ranks_that_detach_alone import chain
+from tests.runs.test_ranks_that_detach_alone import RECOVERIES, chain
 
 LOG = """
 from gridlink.client import admin
@@ -22,15 +22,17 @@ if rank and once("closed"):
 """
 
 
-def test_the_job_outlives_the_crash_of_the_rank_that_stays(start_run):
+@RECOVERIES
+def test_the_job_outlives_the_crash_of_the_rank_that_stays(start_run, recover):
     is_heard = 'admin.browse(link.folder, 60, (*COMMON, ENDED)).has_exited("log", 1, 1)'
     log = LOG.format(awaited=is_heard, last_work="pass")
-    job(run := chain(start_run, "alone", 90, log)).result()
+    job(run := chain(start_run, recover, 90, log)).result()
     assert (run.path / "crashed").exists()
     assert notes(run, "log") == [*range(0, 90, 10)] and notes(run, "log", 1) == [0, 10]
 
 
-def test_it_fails_if_that_crash_broke_off_the_work_of_the_rank_that_had_left(start_run):
+@RECOVERIES
+def test_it_fails_if_that_crash_broke_off_the_work_of_the_rank_that_had_left(start_run, recover):
     log = LOG.format(awaited='os.path.exists("closed")', last_work='until("never")')
-    command = job(chain(start_run, "alone", 90, log))
+    command = job(chain(start_run, recover, 90, log))
     assert command.wait() == 1 and "log was detached" in command.output, command.output
