@@ -320,3 +320,16 @@ Independent testers (models), who had written none of these changes, read each. 
 | `test_a_voter_takes_a_new_tenure_on_hearsay_only_for_want_of_a_quorum` | As strict. Its old input has a test of its own, with the opposite result, which is the fix |
 | The oracle of combinations, for float32 in `degC` | The test was wrong: the product gave the correctly rounded mean. As strict otherwise, though unreduced copies get the half unit too |
 | `has_got` in `leaving.py`, and `test_a_launcher_s_temporary_folder_is_new_private_and_removed` | Stricter, and as strict |
+
+## Fixes of detaches, missed puts, copies and the tests' own races
+
+Independent testers (models), who had written none of these changes, read each. Tests that are not named were as strict or stricter.
+
+| Test | Verdict |
+| --- | --- |
+| `test_a_crash_just_after_a_rank_has_left.py` | Narrower: it waits until the leaving rank's exit is heard, and asserts that the job fails in the other half of the old race. It had only "alone", which hid `cuts51/02`; it has both recoveries now |
+| The quick reboot of a Slurm job's first node | Looser: it had lost its bound of five times `lost`. The bound is back |
+| `test_one_that_keeps_dying_and_makes_no_read_is_dropped` | The same assertions on a made-up clock, so it no longer shows that real time ends the wait |
+| `has_stopped` in `test_missed_records.py` | Unchanged, but its words now match two refusals |
+| The first tests of SCRIPR's straight edges | They rounded their corners, which hid `values51/01`. That fix is undone |
+| The record check's expectations | Changed by its own tester: the machine that a spare's takeover excuses is the last that it took; a guest is new after an edit; two refusals of edits do not flag (`record6/01`); edited readers, added inputs and ranks that have quit are spared some rules. No breach was planted to try these |

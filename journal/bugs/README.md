@@ -25,11 +25,12 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A call for a dead broker held up an `mpirun` that had drawn its port](a-knock-holds-up-mpirun.md)
 - [A large piece passed for a silent broker](a-large-piece-passed-for-silence.md)
 - [A late coordinator disowned a copy that `down` had counted](a-late-coordinator-disowned-a-copy.md)
+- [A merge summed its map's rows again and again](a-maps-rows-were-summed-again-and-again.md)
 - [A replay that differed raised `ValueError`](a-mismatch-was-explained-from-released-pages.md)
 - [A replay that differed after a power cut was served](a-mismatching-replay-is-served.md)
 - [A stand-in stopped for a missed value before all its ranks had joined](a-missed-value-before-all-ranks-had-joined.md)
 - [A model that gained checkpoints and `replay = "rewind"` in one edit could not join](a-model-that-gains-checkpoints-is-sent-to-the-beginning.md)
-- [A quarter of a daily total was refused for a 6-hourly output](a-part-of-a-daily-total.md)
+- [A quarter of a daily total is refused for a 6-hourly output](a-part-of-a-daily-total.md)
 - [A first poll, or a put on its way, completed a deadlock](a-poll-or-a-put-on-its-way-completed-a-deadlock.md)
 - [A power cut forgot which reads were made](a-power-cut-forgets-which-reads-were-made.md)
 - [A put ahead was read, lost and replaced](a-put-ahead-was-read-and-lost.md)
@@ -45,6 +46,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A mere stop let a replay through that could not be compared](a-stop-forgave-a-replay-that-cannot-be-compared.md)
 - [A `down` that came while an exit was judged failed the job](a-stop-overtook-the-judging-of-an-exit.md)
 - [A Zarr store took edited areas for its old records](a-store-took-edited-areas-for-its-old-records.md)
+- [A sum that CDO had divided into a mean was refused as a total](a-sum-divided-into-a-mean.md)
 - [A test stopped the run before its archiver had joined](a-test-stopped-the-run-before-its-archiver-had-joined.md)
 - [A `timedelta` as a timeout raised `TypeError` under `gridlink record`](a-timedelta-timeout-under-record.md)
 - [A trial's frames were replayed, if it had been recorded on another machine](a-trial-on-another-machine-stayed-in-the-recording.md)
@@ -216,8 +218,9 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A trial's abandoned days were written over a store's valid ones](clients40-11-abandoned-days-overwrote-a-store.md)
 - [A sum that went into a mask made the data a total](clients50-01-a-masks-sum-made-a-total.md)
 - [A stand-in failed on a map to its model's U points](clients50-02-a-map-to-u-points.md)
-- [Overlapping panels counted twice in a merge (partly open)](clients50-03-overlapping-panels-in-a-merge.md)
+- [Overlapping panels counted twice in a merge](clients50-03-overlapping-panels-in-a-merge.md)
 - [A mask from `topo` hid a mean](clients50-04-a-topo-mask-hid-a-mean.md)
+- [A rewind did not count for a missed put that was ahead](clients50-05-a-miss-in-a-put-ahead.md)
 - [A recording with halos could not be replayed](clients6-01-halos-refuse-a-replay.md)
 - [A replay's budget counted repeated cells twice](clients6-02-replay-counts-repeats-twice.md)
 - [A forcing or initial file on a square grid was transposed](clients6-03-square-file-transposed.md)
@@ -346,6 +349,10 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [`|| [ $? -lt 2 ]` forgave the status 3](cuts43-02-any-comparison-forgave-every-status.md)
 - [A guest that kept dying held a finished job for ever](cuts43-04-a-dying-guest-held-a-finished-job.md)
 - [A job failed if a reader's rank crashed just after another had left](cuts43-06-a-peers-crash-just-after-a-rank-has-left.md)
+- [A failing `sstat` requeued a job whose script lived](cuts51-01-a-failing-sstat-requeued-a-job.md)
+- [Under `together`, a job still failed if a rank crashed just after another had left](cuts51-02-a-peers-crash-under-together.md)
+- [A detached merge's `next_time` was past a get that had failed](cuts51-03-next-time-of-a-detached-merge.md)
+- [`detach()` failed if the rank's holders were gone](cuts51-04-a-detach-without-holders.md)
 - [`Grid.lon` showed a damaged copy of a large grid](damaged-copy-of-a-grid.md)
 - [An old disk beside a log with one rotten step passed for the whole shard](disks3-01-old-disk-beside-a-rotten-step.md)
 - [A given-up broker that woke made its machine end healthy ranks](disks3-02-given-up-broker-fails-the-run.md)
@@ -497,6 +504,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Three ways to forgive a status no longer did](jobs41-06-three-forms-no-longer-forgave.md)
 - [A quick reboot of the first node left the job idle](jobs41-07-a-quick-reboot-of-the-first-node.md)
 - [Two failed launches passed for one crash that repeats](jobs41-08-failed-launches-passed-for-one-crash.md)
+- [A rank that never joined passed for finished if a sibling had joined](jobs41-a-rank-that-never-joined-beside-its-siblings.md)
 - [A run keeps a grid that 0.4.0 misread (open)](k16-a-misread-grid-stays.md)
 - [`gridlink report` took damaged files as they were](k26-damaged-report-files.md)
 - [A job without a first coordinator, or a holder after a power cut, did not ask for a next one](k34-waits-for-a-first-coordinator.md)
@@ -605,6 +613,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A spare replaced a machine before it had dug its tunnel](links41-04-a-spare-came-before-the-tunnel.md)
 - [A drain of the coordinator took the quorum while the other two voters were cut apart (partly open)](links43-01-a-drain-of-the-voter-that-joins-two-others.md)
 - [A backup that was made across two jobs of 0.6.0 could not go on (partly open)](links43-02-a-backup-of-0-6-0-across-jobs.md)
+- [A copy took over its original's earlier `--out`](links51-01-a-copy-took-its-originals-earlier-out.md)
+- [A copy of a run that had just been restored took its archive (partly open)](links51-02-a-copy-took-a-restored-runs-archive.md)
 - [`conserve = "add"` dropped an integral that no cell could take](methods-01-add-drops-an-integral.md)
 - [A total became a flux by the wrong radius](methods-01-radius-of-the-model.md)
 - [Some directions turned the long way](methods-02-more-directions.md)
@@ -764,9 +774,12 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [No way round a link to the coordinator](record4-03-no-way-round-a-link-to-the-coordinator.md)
 - [After a power cut, a rank that no source reaches repeated its reads unmarked](record4-04-a-rank-without-sources-repeats-unmarked.md)
 - [A machine with no ranks that came back late ended its chain with 0](record4-05-a-late-machine-ended-its-chain.md)
+- [A step that lacked a task idled its job, or passed for finished](record4-srun-outlives-a-failed-launch.md)
 - [One broken job shifted its chain off the puts ahead](record5-01-a-broken-job-shifted-its-chain.md)
 - [Both holders of a shard that died as a `--share` job stopped ended its chain](record5-02-holders-lost-as-a-shared-job-stops.md)
 - [A rewind left a tight cycle one put short of room](record5-03-less-room-after-a-rewind.md)
+- [An archiver with a plain and a lagged input cannot gain checkpoints at a job's end (open)](record6-01-a-lagged-archiver-gains-no-checkpoints.md)
+- [One disk's damaged stamp refuses every later job (open)](record6-a-damaged-stamp-refuses-every-job.md)
 - [A recorded rank without cells crashed at a repeated read](recording-01-rank-without-cells.md)
 - [A recording's label showed every component's env](recording-label-holds-env.md)
 - [After `recover`, a join was never answered](recover-gives-a-life-twice.md)
@@ -829,6 +842,14 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A float32 mark missed the integer that it was rounded from](standins41-08-a-float-mark-on-large-integers.md)
 - [A branch from before a missed record stopped at it again](standins41-09-a-branch-misses-the-record-again.md)
 - [`--redecompose` skipped a missed put that the files no longer covered](standins42-01-later-files-skip-a-missed-put.md)
+- [A threshold hid the data's sum](standins51-01-a-threshold-hid-a-sum.md)
+- [Snapshots that xarray had added were taken for CDO's means](standins51-02-snapshots-added-by-xarray.md)
+- [Means that xarray had interpolated were still taken for means](standins51-03-timselmean-and-then-xarray.md)
+- [A quarter of a daily total was interpolated (open)](standins51-04-a-divided-total-was-interpolated.md)
+- [A whole total was put four times, beside one that was divided](standins51-05-a-whole-total-beside-a-divided-one.md)
+- [Snapshots in metres were refused beside `timselsum`](standins51-06-snapshots-beside-timselsum.md)
+- [A missed record that was corrected in part was skipped (partly open)](standins51-07-a-record-corrected-in-part.md)
+- [Three guesses from CDO's history were undone](standins52-guesses-that-were-undone.md)
 - [A slow member of etcd was replaced again and again](starved-learner.md)
 - [A run that needed more than its disk was let in](storage-01-run-outgrows-its-disk.md)
 - [A closed consumer's reads outgrew the plan](storage-02-closed-consumer-outgrows-the-plan.md)
@@ -911,10 +932,11 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A suspension of the job passed for its reader's stall](tools40-06-a-suspension-passed-for-a-stall.md)
 - [A drained broker stayed a mark keeper](tools40-lead-a-drained-broker-stays-a-mark-keeper.md)
 - [A chain of short jobs never replaced a lost voter](tools40-lead-short-jobs-keep-a-lost-voter.md)
-- [A copied experiment was refused its own copy of the archive](tools50-01-a-copy-was-refused-its-own-archive.md)
+- [A copied experiment is refused its own copy of the archive (open)](tools50-01-a-copy-was-refused-its-own-archive.md)
 - [A detached archiver's abandoned days stayed, where machines shared no folder](tools50-02-a-detached-archivers-days-stayed-apart.md)
 - [A guest's abandoned days stayed if its machine ran a plain broker](tools50-03-a-plain-broker-took-nothing-back.md)
 - [A spare copy with the freed inode passed for a restored run's original](tools50-04-a-spare-backup-passed-for-the-original.md)
+- [Under `together`, a lagged archiver has each job begin with a rewind (open)](tools50-a-lagged-archiver-is-past-the-cut.md)
 - [A branch did not notice a map that was written anew](tools6-01-branch-forgets-the-maps.md)
 - [`down` exited with 0 though steps had one copy, or none](tools6-02-down-succeeds-after-a-loss.md)
 - [A guest's name could not become a component's](tools6-03-guest-becomes-a-component.md)
@@ -1026,6 +1048,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A total lost what CDO's map did not link](values5-05-cdo-draws-other-edges.md)
 - [A stale record was put for days](values5-06-stale-record-for-days.md)
 - [Totals changed at an upgrade with no word](values5-10-totals-change-at-an-upgrade.md)
+- [`SCRIPR CONSERV` left holes at a pole](values51-01-a-corner-short-of-a-pole.md)
+- [Under TLS, calls for a dead broker hold up an `mpirun` that has drawn its port (open)](values51-02-tls-holds-up-mpirun.md)
 - [A get overwrote the land mask of an array whose values were a masked array](values7-01-get-changes-the-land-mask.md)
 - [A run of 0.4.0 with unlike halo copies could not go on](values7-02-run-with-halo-copies-is-refused.md)
 - [A first-order map of SCRIP was refused as second order](values7-03-first-order-scrip-map.md)
