@@ -216,6 +216,7 @@ describes today's system.
 | [step-mypyc](paths/step-mypyc.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [step-rounds](paths/step-rounds.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [strays-by-the-runs-corners](paths/strays-by-the-runs-corners.patch) | [`conserve` after a runoff map](bugs/methods-08-conserve-after-a-runoff-map.md) |
+| [straight-edges](paths/straight-edges.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
 | [ties-and-seams-as-in-oasis](paths/ties-and-seams-as-in-oasis.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
 | [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |
 | [views-refused-by-a-search](paths/views-refused-by-a-search.patch) | [Arrays that share memory](bugs/clients1-13-out-arrays-share-memory.md) |

@@ -10,9 +10,10 @@ latitude 89.99999999999999.
 **Cause.** Only a corner at exactly 90° was taken for the pole. Any other kept its longitude, which means nothing there and differs
 between neighbours, so edges slanted to it and left gaps. The tests' grids were rounded.
 
-**Fix.** A corner within single precision of a pole is put on it.
+**Fix.** Straight edges [are undone](scripr-differs.md). A first mend put a corner within single precision of a pole on it. That cured this case,
+but not [the next](values52-01-a-pole-on-a-rounded-edge.md).
 
-**Cost.** None.
+**Cost.** Edges differ from OASIS's again, as in 0.6.0.
 
-**Test.** `test_a_corner_that_round_off_leaves_short_of_a_pole_is_on_it`, in tests/oasis/test_straight_edges.py. It was seen to fail
-without the fix.
+**Test.** `test_a_corner_that_is_short_of_a_pole_leaves_no_hole`, in tests/oasis/test_corners_by_a_pole.py. It was seen to fail
+with straight edges as they were first built.

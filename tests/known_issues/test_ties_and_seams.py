@@ -1,4 +1,4 @@
-"""Where `SCRIPR` interpolation takes other sources than OASIS3-MCT's does."""
+"""Where `SCRIPR` takes other sources than OASIS3-MCT's does."""
 
 from math import acos, cos, radians, sin
 
@@ -52,3 +52,14 @@ def test_a_reduced_grid_from_south_to_north_gives_the_four_nearest(regrid):
     source.planes[1] *= -1
     source.planes[10] = 0
     promised(np.allclose(*(got := by_bilinear_and_by_distance(regrid, "D", source, GLOBE))), got)
+
+
+@open_bug("scripr-differs")
+def test_scripr_takes_an_edge_of_one_latitude_for_a_parallel(regrid):
+    """SCRIP's edges are straight in longitude and latitude, so the target is in the north cell."""
+    source, target = Boxes("from", (0, 40, 1), (0, 60, 2)), Boxes("to", (15, 25, 1), (30, 35, 1))
+    source.planes[2:6] += (source.planes[6:10] - 30) / 10
+    setting = "CONSERV LR SCALAR LATLON 1 FRACAREA FIRST"
+    (got,) = regrid(setting, source, target, np.array([0.0, 1]))
+    assert 0.5 < got < 1.001
+    promised(got > 0.999, got)

@@ -7,12 +7,10 @@ from gridlink.grids import polygons
 from gridlink.grids.arrays import Floats, Ints, dot, sums
 from gridlink.grids.cells import Cells
 from gridlink.oasis.entries import Scrip
-from gridlink.oasis.planning import bins, straight_edges
+from gridlink.oasis.planning import bins
 from gridlink.oasis.planning.grid_files import FileGrid
 from gridlink.oasis.planning.maps import Links
-from gridlink.oasis.planning.straight_edges import Outlines
 from gridlink.regrid import clipping, neighbours, separable, stencils
-from gridlink.regrid.rows import Rows
 
 
 def compute(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
@@ -132,11 +130,12 @@ def _from_two_rows(source: FileGrid, target: FileGrid, cells: Ints) -> Links:
 
 def _conservative(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
     theirs, ours = source.cells.counted(), target.cells.unmasked()
-    rows, drawn, our_areas = _overlaps(theirs, ours, scrip.second_order)
+    overlaps = separable if theirs.rectilinear and ours.rectilinear else clipping
+    rows = overlaps.conservative(theirs, ours, moments=scrip.second_order, rounding=0)
     row, place = rows.targets(), np.searchsorted(theirs.index, rows.sources)
     weights = rows.weights[:, None]
     if rows.offsets is not None:  # How far north and east of its source's centroid an overlap is.
-        east, north = polygons.tangents(*polygons.degrees(drawn[:, 1:]))
+        east, north = polygons.tangents(*polygons.degrees(theirs.moments(as_source=True)))
         slopes = [dot(rows.offsets, axis[place]) for axis in (north, east)]
         weights = np.stack([rows.weights, *slopes], axis=1)
     scale = np.ones(len(row))
@@ -148,23 +147,9 @@ def _conservative(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
                 f"{scrip.normalization} needs areas.nc in square radians. With other units, OASIS "
                 "leaves out its correction: for those numbers, name a normalization without TR."
             )
-        scale *= _correction(theirs, source.areas[theirs.index], drawn[:, 0])[place]
-        scale *= _correction(ours, our_areas, target.areas[ours.index])[row]
+        scale *= _correction(theirs, source.areas[theirs.index], theirs.area())[place]
+        scale *= _correction(ours, ours.area(), target.areas[ours.index])[row]
     return Links(ours.index[row], rows.sources, weights * scale[:, None])
-
-
-def _overlaps(theirs: Cells, ours: Cells, moments: bool) -> tuple[Rows, Floats, Floats]:
-    """With each source's area, followed by any moments, and each target's area.
-
-    Where straight edges would give negative weights, as they may by a pole, all are great circles.
-    """
-    if not (theirs.boxed and ours.boxed):
-        source, target = Outlines(theirs, as_source=True), Outlines(ours, as_source=False)
-        if (rows := straight_edges.conservative(source, target, moments)) is not None:
-            return rows, source.integrals(moments), target.area
-    overlaps = separable if theirs.rectilinear and ours.rectilinear else clipping
-    drawn = np.column_stack([theirs.area(), theirs.moments(as_source=True)])
-    return overlaps.conservative(theirs, ours, moments, rounding=0), drawn, ours.area()
 
 
 @np.errstate(all="ignore")
