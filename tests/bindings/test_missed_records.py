@@ -34,6 +34,19 @@ def at(data, output, t, at=stand_in.ForcingData.at):
 stand_in.ForcingData.at = at
 """
 """Or the job might end between a get and its checkpoint, where no run can be redecomposed."""
+FAILING_IN_TURN = """
+import os, time
+from gridlink import RunHandle
+def wait_for(path):
+    while not os.path.exists(path):
+        time.sleep(0.05)
+def in_turn(handle, link, output, t, cell, note=RunHandle.note_missed_values):
+    wait_for({"out": "model.3", "second": "noted.out"}[output])
+    note(handle, link, output, t, cell)
+    open(f"noted.{output}", "w").close()
+    wait_for("noted.second")
+RunHandle.note_missed_values = in_turn
+"""
 STOP = "records that were sampled"
 
 
@@ -181,6 +194,26 @@ def after_a_correction_in_part(folder, ranks):
 
 def test_a_record_that_is_corrected_in_part_is_not_skipped(tmp_path):
     assert has_stopped(after_a_correction_in_part(tmp_path, 1))
+
+
+def test_a_miss_in_one_output_does_not_hide_one_in_another(tmp_path):
+    """The first rank has no unmasked cell. Only the value that stopped the second is removed."""
+    chain, x = Chain(tmp_path), np.ones((32, 2, 4))
+    x[:, 0] = x[:, 1, 0] = np.nan
+    y = x.copy()
+    x[2, 0, 0] = y[2, 1, 0] = 7
+    second = 'outputs.second = { every = "1d", fields = ["y"] }'
+
+    def job(end, *options, ranks):
+        both = dataset(x, days=range(32)).merge(dataset(y, "y", days=range(32)))
+        saved([both], tmp_path)
+        return chain.job(end, *options, ranks=ranks, grid=second)
+
+    (tmp_path / "sampling.py").write_text(FAILING_IN_TURN + SMALL_SAMPLES)
+    assert has_stopped(job(3, ranks=2))
+    y[2, 1, 0] = np.nan
+    assert has_stopped(later := job(5, "--redecompose", ranks=1))
+    assert '"x" has values' in later.stderr
 
 
 BETWEEN = {"every": "2d", "read": ', every = "1d", between = "linear"'}

@@ -26,7 +26,7 @@ class Miss(Struct, frozen=True):
 
 
 def missed(folder: Path, component: str) -> Path:
-    """Has a file HISTORY.TIME for each put with values that the sample of a stand-in's mask missed.
+    """Has a file HISTORY.TIME.OUTPUT for each put with values that a stand-in's sample missed.
 
     HISTORY is the number of rewinds until then, and TIME the last cut that may forget the put.
     The file holds a `Miss`, until that put is made or the user goes on without the values.
@@ -36,7 +36,7 @@ def missed(folder: Path, component: str) -> Path:
 
 def note_miss(notes: Path, history: int, cut: int, miss: Miss) -> None:
     notes.mkdir(exist_ok=True)
-    write_whole(notes / f"{history}.{cut}", json.encode(miss), 0o666)
+    write_whole(notes / f"{history}.{cut}.{miss.output}", json.encode(miss), 0o666)
 
 
 def noted_misses(notes: Path) -> list[Path]:
@@ -52,7 +52,7 @@ def copy_misses(folder: Path, branch: Path) -> None:
 
 
 def is_rewound(note: Path, rewinds: Sequence[int]) -> bool:
-    history, cut = map(int, note.name.split("."))
+    history, cut = map(int, note.name.split(".")[:2])
     return any(each <= cut for each in rewinds[history:])
 
 
@@ -62,7 +62,7 @@ def open_misses(
     """A rewind to just before a put that is ahead keeps it, if the other ranks have made it."""
 
     def may_stand(note: Path, miss: Miss) -> bool:
-        output, since = outputs.get(miss.output), rewinds[int(note.stem) :]
+        output, since = outputs.get(miss.output), rewinds[int(note.name.split(".")[0]) :]
         return output is not None and all(output.boundary(cut) > miss.time for cut in since)
 
     texts = {note: note.read_bytes() for note in noted_misses(notes)}
