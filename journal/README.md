@@ -165,6 +165,7 @@ describes today's system.
 | Patch | Its entry |
 | --- | --- |
 | [a-deadlock-that-is-a-timeout](paths/a-deadlock-that-is-a-timeout.patch) | [Polls ended a healthy run with `Deadlock`](bugs/guards21-01-false-deadlock-of-polls.md) |
+| [a-failed-launch-read-from-the-log](paths/a-failed-launch-read-from-the-log.patch) | [A step that lacks a task idles its job](bugs/record4-srun-outlives-a-failed-launch.md) |
 | [a-first-start-says-so](paths/a-first-start-says-so.patch) | [New seeds began a new run beside the old one's holders](bugs/failures-07-new-run-beside-the-old.md) |
 | [a-get-waits-for-the-last-receipt](paths/a-get-waits-for-the-last-receipt.patch) | [Two reads come again after a power cut](bugs/two-reads-come-again-after-a-power-cut.md) |
 | [a-link-shows-the-writer-deleted](paths/a-link-shows-the-writer-deleted.patch) | [A branch of a control that had just been moved took its valid days](bugs/archive41-01-a-branch-of-a-moved-control.md) |

@@ -1,17 +1,23 @@
-# A step that lacked a task idled its job, or passed for finished
+# A step that lacks a task idles its job, or passes for finished (open)
 
-**Found by** an independent tester (a model) of the record of clients' requests, once. Another could not repeat it by freezing a slurmd.
+`record4/failed-launch`. **Found by** an independent tester (a model) of the record of clients' requests, once. Another could not repeat it by freezing a slurmd.
 
-**How it showed.** srun said "task 4 launch failed" and stayed. The component was never restarted, and its partners used up their restarts on `PeerStalled`.
-It repeats whenever one node cannot open its tasks' output file. If the other tasks could finish alone, srun and the job gave 0.
+**How it shows.** srun says "task 4 launch failed" and stays. The component is not restarted, and its partners use up their restarts on `PeerStalled`, which names the rank.
+It repeats whenever one node cannot open its tasks' output file. If nobody waits for the rank, the other tasks finish, and srun gives 0.
 
 **Cause.** In Slurm 22.05, a task that was never started is no bad exit, so `--kill-on-bad-exit` leaves the others running. Nor does it count in srun's status. The rank
-has no life, so the coordinator never called it missing.
+has no life, so the coordinator cannot tell it from one that is slow to join.
 
-**Fix.** Ten times in `timeouts.lost`, and after an exit with 0, the supervisor looks for that line in the step's output. It is then a crash that is
-not the model's: the step is restarted, and after `--restarts` times the job gives 75. A component that cannot restart fails the job, in srun's words.
+**What is fixed.** [A rank that never joined beside its siblings](jobs41-a-rank-that-never-joined-beside-its-siblings.md) now fails the job after srun's 0. That leaves the false 0
+to a command that is only a Python program, whose 0 is believed, and to one with `|| true`. `srun python ocean.py` is not believed.
 
-**Cost.** Each look reads the last 4 MB, at most, of each step's log. A command that calls srun twice has crashed if either launch has failed, even if it tries again itself.
-An srun that is hidden in a script is not looked at, nor is `mpirun`'s. Its partners raise `PeerStalled`, as before.
+**What was tried, and undone.** [The patch](../paths/a-failed-launch-read-from-the-log.patch) looks for srun's line in the step's output, and then restarts the step. It cured both
+symptoms. But [it failed right jobs](jobs51-01-another-launchs-failure-fails-a-finished-job.md), and [missed a line that was redirected or buried](jobs51-03-a-hidden-failed-launch.md).
+My wrong guess was that only this step's srun writes such a line there.
 
-**Test.** The last two in tests/launch/test_failed_launches.py, on a real Slurm. I saw both fail without the fix.
+Counting the line only while a rank has not joined was not built. Every rank has not joined at first, so a command that begins by showing an old log would still be ended.
+A sound fix needs a sign from each task that it was started, or Slurm's own account of the step.
+
+**Remedy.** Repair or exclude the node, and submit the job again. Tried, with the missing folder made: the next job made every read.
+
+**Tests.** Expected failures of both symptoms are in tests/known_issues/test_steps_that_lack_a_task.py. `test_a_step_that_lacked_a_task_has_not_finished` in tests/launch/test_failed_launches.py has the fixed part.

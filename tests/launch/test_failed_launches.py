@@ -1,11 +1,13 @@
 """A launch that fails for a node's slurmd is no crash of the model."""
 
+import re
+
 import pytest
 
-from tests.launch.runs import MODEL, coupled
+from tests.launch.runs import EVERY_STEP, MODEL, coupled, reads
 from tests.launch.test_hidden_exits import lone_model
 from tests.launch.test_slurm import submit  # noqa: F401
-from tests.launch.test_slurm_losses import output, require_finished_in_one_job
+from tests.launch.test_slurm_losses import output
 from tests.launch.test_what_counts_as_finished import job, notes
 from tests.runs.stories import model
 
@@ -36,31 +38,47 @@ def test_a_node_that_stays_out_of_reach_leaves_the_run_to_the_next_job(start_run
     assert job(launched_after(start_run, 9, why), "--restarts", "2").wait() == status
 
 
-def unwritable_log_of_task_4(run):
-    """Its node then fails to launch it. Gives srun's setting, by its new name and its old."""
+def lacking_task_4(run):
+    """Its node cannot open its log. Gives srun's setting, by its new name and its old."""
     for task in range(4):
         (run.path / f"task{task}").mkdir()
     return 'env = { SRUN_OUTPUT = "task%t/out", SLURM_STDOUTMODE = "task%t/out" }'
 
 
-@pytest.mark.parametrize("launcher", ["", "srun "])
-def test_a_step_that_lacks_a_task_is_restarted(start_run, submit, launcher):  # noqa: F811
-    """srun lets the other tasks go on, even with --kill-on-bad-exit."""
-    run = start_run(coupled(True, 5), up=False)
-    plain = f'command = "{MODEL} ocean'
-    failing = f'{unwritable_log_of_task_4(run)}\ncommand = "{launcher}{MODEL} ocean'
-    run.file.write_text(run.file.read_text().replace(plain, failing))
-    steer = "until grep -qs 'launch failed' run/logs/ocean.all.log; do sleep 0.1; done; mkdir task4"
-    submit(run, steer=steer).result()
-    assert "Slurmd could not connect IO" in output(run) and "Restarting it" in output(run)
-    require_finished_in_one_job(run)
+LONE_OCEAN = """
+import gridlink, os
+grid = gridlink.Grid.rectilinear(range(6), [0, 1])
+with gridlink.join("ocean", grid=grid, cells=[int(os.environ["SLURM_PROCID"])]) as link:
+    for t in link.times(10):
+        link.put("o", t, {"x": [0.0]})
+"""
 
 
-def test_nor_has_it_finished_when_the_others_have(start_run, submit):  # noqa: F811
-    """srun gives 0 then."""
-    run = start_run('timeouts = { lost = "1h", stalled = "2h" }\n' + model("ocean", 5), up=False)
-    (run.path / "ocean.py").touch()
-    keys = f'command = "python ocean.py"\n{unwritable_log_of_task_4(run)}\n'
-    run.file.write_text(f'{run.file.read_text()}{keys}outputs.o = {{ every = 1, fields = ["x"] }}')
-    submit(run).result()
-    assert "RunFailed: ocean was launched only in part" in output(run)
+def lone_ocean_lacking_a_task(start_run, command):
+    """Nobody waits for it, so its other tasks finish, and srun gives 0."""
+    run = start_run("run.end = 20\n" + model("ocean", 5, command=command), up=False)
+    output = 'outputs.o = { every = 10, fields = ["x"] }'
+    run.file.write_text(f"{run.file.read_text()}{lacking_task_4(run)}\n{output}")
+    (run.path / "ocean.py").write_text(LONE_OCEAN)
+    return run
+
+
+def test_a_step_that_lacked_a_task_has_not_finished(start_run, submit):  # noqa: F811
+    submit(run := lone_ocean_lacking_a_task(start_run, "srun python ocean.py")).result()
+    assert "launch failed" in output(run)
+    assert re.search("RunFailed: ocean gave the status 0, but .*had not joined", output(run))
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["srun {} >> ocean.log 2>&1 && cat ocean.log", "(srun {} && srun -o absent/%t true) || true"],
+    ids=["an earlier job's", "a forgiven later step's"],
+)
+def test_another_launchs_failure_restarts_no_model(start_run, submit, command):  # noqa: F811
+    ocean = f"{MODEL} ocean {len(EVERY_STEP)}"
+    run = start_run(coupled(True).replace(ocean, command.format(ocean)), up=False)
+    (run.path / "ocean.log").write_text("srun: error: task 1 launch failed: Unspecified error\n")
+    submit(run, "--restarts", "1").result()
+    assert "launch failed" in output(run) and "Restarting" not in output(run)
+    assert "All components finished" in output(run)
+    assert reads(run, "ocean") == reads(run, "atmosphere") == EVERY_STEP

@@ -16,7 +16,6 @@ _OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\
 _NO_SLURMD = re.compile(
     r"srun: error: Application launch failed: .*(?:[Cc]onnect|timed out|Zero Bytes)"
 )
-INCOMPLETE = "was launched only in part"
 _INCURABLE = ("Deadlock", "OutOfRange", "ReplayMismatch")
 _TRACEBACK = "Traceback (most recent call last):"
 _CHAINED = re.compile(rf"(?:following exception|exception occurred):\s+{re.escape(_TRACEBACK)}")
@@ -61,8 +60,8 @@ class Crash:
 
     @property
     def was_not_launched(self) -> bool:
-        """srun has not reached a node's slurmd, or that has failed. The model is not at fault."""
-        return self.verdict.startswith(INCOMPLETE) or _NO_SLURMD.search(self.words) is not None
+        """srun has not reached a node's slurmd, so the model is not at fault."""
+        return _NO_SLURMD.search(self.words) is not None
 
     @property
     def killer(self) -> signal.Signals | None:

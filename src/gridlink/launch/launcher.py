@@ -175,10 +175,6 @@ class Launcher(ABC):
         """As the first rank to fail has ended, if the task's own status is that of another."""
         return crash
 
-    def why_incomplete(self, life: TaskProcess) -> str:
-        """If some of its ranks were never started, which its launcher may outlive or forgive."""
-        return ""
-
     def restarted_elsewhere(self) -> list[str]:
         """The components whose tasks here must start again, since others have."""
         return []

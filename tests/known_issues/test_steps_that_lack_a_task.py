@@ -1,0 +1,38 @@
+"""After a task's launch has failed, srun lets the other tasks run, and gives their status."""
+
+import pytest
+
+from tests.known_issues.verdict import open_bug, promised
+from tests.launch.runs import MODEL, STEPS, coupled
+from tests.launch.test_failed_launches import lacking_task_4, lone_ocean_lacking_a_task
+from tests.launch.test_slurm import submit  # noqa: F401
+from tests.launch.test_slurm_losses import output
+
+OCEAN = f"{MODEL} ocean {STEPS}"
+
+
+@pytest.mark.parametrize(
+    ("command", "log"),
+    [
+        pytest.param(OCEAN, "slurm-1.out", marks=open_bug("record4/failed-launch"), id="plain"),
+        pytest.param(
+            f"srun {OCEAN} > ocean.log 2>&1", "ocean.log", marks=open_bug("jobs51/03"), id="hidden"
+        ),
+    ],
+)
+def test_its_partners_do_not_wait_until_they_stall(start_run, submit, command, log):  # noqa: F811
+    one_way = coupled(True, 5).replace('inputs.partner = "atmosphere.state"', "")
+    run = start_run(one_way.replace('lost = "60s"', 'stalled = "15s"'), up=False)
+    (run.path / "hold-ocean-0").touch()
+    failing = f'"{command}"\n{lacking_task_4(run)}'
+    run.file.write_text(run.file.read_text().replace(f'"{OCEAN}"', failing))
+    submit(run, "--restarts", "0").result()
+    assert "task 4 launch failed" in (run.path / log).read_text()
+    promised("PeerStalled" not in output(run), output(run))
+
+
+@open_bug("record4/failed-launch")
+def test_a_python_program_that_lacked_a_task_has_not_finished(start_run, submit):  # noqa: F811
+    submit(run := lone_ocean_lacking_a_task(start_run, "python ocean.py")).result()
+    assert "task 4 launch failed" in output(run)
+    promised("All components finished" not in output(run), output(run))
