@@ -103,6 +103,7 @@ def divided(command, units, method="time: mean"):
     [
         ("div -monsum -mul s.nc ice.nc -monsum", "K"),
         ("-mulc,100 -div -monsum -mul s.nc ice.nc -monsum", "m"),
+        ("div -monsum -mul s.nc -gec,1 s.nc -monsum -gec,1", "m"),
         ("div n.nc d.nc b.nc\nMon: cdo monsum -mul s.nc", "K"),
         ("addc,273.15 -divdpm -monsum", "K"),
         ("divdpm n.nc b.nc\nMon: cdo monsum", "mm"),
@@ -118,6 +119,8 @@ def test_a_sum_that_was_divided_into_a_mean_is_one(command, units, method, tmp_p
     ("command", "units"),
     [
         ("div -monsum r.nc", "mm"),
+        ("div -monsum r.nc -gec,1 -monsum", "mm"),
+        ("div -monsum r.nc -setctomiss,0 -gt s.nc -monsum", "mm"),
         ("div n.nc mask.nc b.nc\nMon: cdo monsum", "mm"),
         ("div -monsum r.nc -timsum", "1"),
         ("mul -monsum r.nc -div -monsum o.nc -monsum", "mm"),

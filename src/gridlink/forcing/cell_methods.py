@@ -23,6 +23,7 @@ _PATH = re.compile(r" (?!-)[^\s,]*(\.[A-Za-z]|/)|(?<=add|sub|mul|div) (?=\w)")
 _FILE = re.compile(r"(?<= )[^-\s]\S*")
 _MASKING = re.compile(r"-?if(notthen|then(else)?)")
 _COMPARING = re.compile(r"-?([gl][te]|eq|ne)(c,.*)?")
+_PRODUCT = re.compile(r"[ -]mul ")
 _OF_NONE = re.compile(r"-(topo|temp|mask|const|random|for|seq|stdatm)(,.*)?")
 _OF_TWO = re.compile(r"-(add|sub|mul|div|min|max|[gl][te]|eq|ne|if(not)?then)")
 _DROPS_VARIABLES = re.compile(r"\b((sel|del|split)(name|var|code|param)|select|delete|expr|ncks)")
@@ -113,6 +114,7 @@ def _is_a_mean_again(file: File, variable: str) -> bool:
     """Whether the last sum has since been divided by its weights or by its number of parts.
 
     An amount that was divided by a file or a constant may be masked, or in other units.
+    A comparison gives a mask, never weights.
     """
     later = ""
     for line in _commands(file):
@@ -127,7 +129,8 @@ def _is_a_mean_again(file: File, variable: str) -> bool:
     units = file.text(variable, "units")
     is_state = units.strip() not in _COUNTS and measures(units, *_STATES)
     if steps == ["div"]:
-        return is_state or bool(re.search(rf"div{re.escape(summed[0])}.*{summed[1]}[ ,]", line))
+        weighted = rf"div{re.escape(summed[0])}.*{summed[1]}[ ,]"
+        return is_state or bool(re.search(weighted, _unmasked(line, has_masks=True)))
     count = _DIVISION.fullmatch(f" {steps[0]} ") if len(steps) == 1 else None
     return bool(count and (not count[1] or (is_state and _is_a_count(float(count[1])))))
 
@@ -232,7 +235,7 @@ def _history(file: File) -> str:
     """The newest line comes first. What went into a mask is left out."""
     found = ""
     for line in file.text(None, "history").splitlines():
-        found += (_unmasked(line, found) if "cdo " in line else line) + "\n"
+        found += (_unmasked(line, bool(_PRODUCT.search(found))) if "cdo " in line else line) + "\n"
     return found
 
 
@@ -240,15 +243,18 @@ def _commands(file: File) -> list[str]:
     return [line for line in _history(file).splitlines() if "cdo " in line]
 
 
-def _unmasked(line: str, newer: str) -> str:
-    """Without each `ifthen` and its first operand, or any comparison that a `mul` has followed."""
+def _unmasked(line: str, has_masks: bool) -> str:
+    """Without each `ifthen` and its first operand, or any comparison that makes a mask.
+
+    With `has_masks` all do. Otherwise only those that a `mul` has followed.
+    """
     kept, files = "", 0
     for word in line.split():
         if files:
             files += _operands(word) - 1
         elif _MASKING.fullmatch(word):
             files = 1
-        elif (found := _COMPARING.fullmatch(word)) and re.search("[ -]mul ", newer + kept):
+        elif (found := _COMPARING.fullmatch(word)) and (has_masks or _PRODUCT.search(kept)):
             files = 1 if found[2] else 2
         else:
             kept += word + " "
