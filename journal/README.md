@@ -169,6 +169,7 @@ describes today's system.
 | [a-first-start-says-so](paths/a-first-start-says-so.patch) | [New seeds began a new run beside the old one's holders](bugs/failures-07-new-run-beside-the-old.md) |
 | [a-get-waits-for-the-last-receipt](paths/a-get-waits-for-the-last-receipt.patch) | [Two reads come again after a power cut](bugs/two-reads-come-again-after-a-power-cut.md) |
 | [a-link-shows-the-writer-deleted](paths/a-link-shows-the-writer-deleted.patch) | [A branch of a control that had just been moved took its valid days](bugs/archive41-01-a-branch-of-a-moved-control.md) |
+| [a-lone-sum-may-be-the-datas](paths/a-lone-sum-may-be-the-datas.patch) | [Totals are interpolated as the second factor after their own mask](bugs/standins53-01-totals-after-their-own-mask.md) |
 | [a-replayed-rank-counts-as-recorded](paths/a-replayed-rank-counts-as-recorded.patch) | [A budget beside a halo](bugs/methods-05-budget-beside-a-halo.md) |
 | [a-ring-ends-at-a-turn](paths/a-ring-ends-at-a-turn.patch) | [Edges past a turn](bugs/values2-11-upgrade-strands-edges-past-a-turn.md) |
 | [back-to-the-plan-of-0-4-0](paths/back-to-the-plan-of-0-4-0.patch) | [Weights that lose a total](bugs/k69-upgrade-loses-totals.md) |

@@ -5,7 +5,7 @@ import pytest
 
 from gridlink import ConfigError
 from tests.bindings.test_forcing_dates import opened, put
-from tests.bindings.test_totals_and_means import as_cdo_writes, monthly, rain, redated
+from tests.bindings.test_totals_and_means import as_cdo_writes, divided, monthly, rain, redated
 from tests.known_issues.verdict import open_bug, outcome, promised
 
 
@@ -45,3 +45,28 @@ def test_it_is_not_interpolated_if_it_was_dated_anew(tmp_path):
     history = "Mon: cdo divc,4 -settime,12:00:00 -daysum a.nc b.nc"
     got = outcome(opened, monthly("", None, np.arange(4) + 0.5, history), tmp_path, rain("6h"))
     promised(isinstance(got, ConfigError) or put(got, [1]) == [2], "it is blended with day 0")
+
+
+@open_bug("a-redated-sum-of-snapshots")
+def test_a_sum_of_snapshots_that_was_dated_anew_is_a_total(tmp_path):
+    files = as_cdo_writes(redated("setday,1 -monsum", "time: point"))
+    got = outcome(opened, files, tmp_path, rain("1d"))
+    promised(isinstance(got, ConfigError), "a month's total is put every day")
+
+
+@pytest.mark.parametrize(
+    "command", ["mul -gec,1 -monsum r.nc", "mul wet.nc d.nc o.nc\nMon: cdo gec,1 -monsum"]
+)
+@open_bug("standins53/01")
+def test_totals_stay_so_as_the_second_factor_after_their_own_mask(command, tmp_path):
+    files, run = divided(command, "mm")
+    got = outcome(opened, files, tmp_path, run)
+    promised(isinstance(got, ConfigError), "a month's total is put every day")
+
+
+@open_bug("standins53/03")
+def test_an_older_sum_that_went_into_a_mask_makes_no_total(tmp_path):
+    mask = "gtc,1 -timmean d.nc wet.nc\nMon: cdo monsum"
+    files, run = divided(f"setunit,K -mul wet.nc t.nc o.nc\nMon: cdo {mask}", "K")
+    got = outcome(opened, files, tmp_path, run)
+    promised(not isinstance(got, ConfigError), got)
