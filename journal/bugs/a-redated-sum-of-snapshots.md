@@ -1,4 +1,4 @@
-# Open: a sum that CDO dated anew passes for snapshots if its input said so
+# A sum that CDO dated anew passes for snapshots if its input said so (open)
 
 **Found by** an independent tester (a model) of the mends to the stand-in, who saw that an undone guess had taken this case's test with it.
 

@@ -1,4 +1,4 @@
-# Open: totals are interpolated as the second factor after their own mask
+# Totals are interpolated as the second factor after their own mask (open)
 
 `standins53/01`
 

@@ -1,4 +1,4 @@
-# Open: an older sum behind a mask makes a temperature a total
+# An older sum behind a mask makes a temperature a total (open)
 
 `standins53/03`
 
