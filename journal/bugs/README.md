@@ -36,6 +36,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A put ahead was read, lost and replaced](a-put-ahead-was-read-and-lost.md)
 - [A rank that nobody read cost the run its cuts](a-rank-that-nobody-read-cost-the-run-its-cuts.md)
 - [An archiver's rank exited with 0, since one that waited in another folder passed for ended](a-rank-that-waited-elsewhere-passed-for-ended.md)
+- [A sum that CDO dated anew passes for snapshots if its input said so (open)](a-redated-sum-of-snapshots.md)
 - [A replaced rank that was cut off finished its poll](a-replaced-rank-finished-its-poll.md)
 - [After a restore, a viewer that stayed failed every job](a-restore-under-a-viewer-that-stays.md)
 - [A put took a rounded missing-value mark for data](a-rounded-mark-was-put-as-data.md)
@@ -505,6 +506,9 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A quick reboot of the first node left the job idle](jobs41-07-a-quick-reboot-of-the-first-node.md)
 - [Two failed launches passed for one crash that repeats](jobs41-08-failed-launches-passed-for-one-crash.md)
 - [A rank that never joined passed for finished if a sibling had joined](jobs41-a-rank-that-never-joined-beside-its-siblings.md)
+- [Another launch's failure restarted a finished model, and failed its job](jobs51-01-another-launchs-failure-fails-a-finished-job.md)
+- [A failed launch idles its job if srun's output is redirected (open)](jobs51-03-a-hidden-failed-launch.md)
+- [After an edit, a reader's ranks wait for a sibling that has detached (open)](jobs51-04-a-detached-rank-is-awaited-after-an-edit.md)
 - [A run keeps a grid that 0.4.0 misread (open)](k16-a-misread-grid-stays.md)
 - [`gridlink report` took damaged files as they were](k26-damaged-report-files.md)
 - [A job without a first coordinator, or a holder after a power cut, did not ask for a next one](k34-waits-for-a-first-coordinator.md)
@@ -615,6 +619,9 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A backup that was made across two jobs of 0.6.0 could not go on (partly open)](links43-02-a-backup-of-0-6-0-across-jobs.md)
 - [A copy took over its original's earlier `--out`](links51-01-a-copy-took-its-originals-earlier-out.md)
 - [A copy of a run that had just been restored took its archive (partly open)](links51-02-a-copy-took-a-restored-runs-archive.md)
+- [A renamed run that is restored from an earlier backup is refused its archive (open)](links52-01-a-renamed-run-restored.md)
+- [Where machines share no folder, a copy of a run just restored takes its archive (open)](links52-02-a-copy-of-restored-machines.md)
+- [A run that is moved to another file system, and back under another name, becomes another run (open)](links52-03-moved-away-and-back.md)
 - [`conserve = "add"` dropped an integral that no cell could take](methods-01-add-drops-an-integral.md)
 - [A total became a flux by the wrong radius](methods-01-radius-of-the-model.md)
 - [Some directions turned the long way](methods-02-more-directions.md)
@@ -774,7 +781,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [No way round a link to the coordinator](record4-03-no-way-round-a-link-to-the-coordinator.md)
 - [After a power cut, a rank that no source reaches repeated its reads unmarked](record4-04-a-rank-without-sources-repeats-unmarked.md)
 - [A machine with no ranks that came back late ended its chain with 0](record4-05-a-late-machine-ended-its-chain.md)
-- [A step that lacked a task idled its job, or passed for finished](record4-srun-outlives-a-failed-launch.md)
+- [A step that lacks a task idles its job, or passes for finished (open)](record4-srun-outlives-a-failed-launch.md)
 - [One broken job shifted its chain off the puts ahead](record5-01-a-broken-job-shifted-its-chain.md)
 - [Both holders of a shard that died as a `--share` job stopped ended its chain](record5-02-holders-lost-as-a-shared-job-stops.md)
 - [A rewind left a tight cycle one put short of room](record5-03-less-room-after-a-rewind.md)
@@ -806,7 +813,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [The check of room counted a piece once for each of its readers](room-shared-pieces-counted-twice.md)
 - [The couplings did not fit one message](scale-01-couplings-overflow-a-message.md)
 - [Set-up of thousands of inputs made brokers pass for dead](scale-02-set-up-passes-for-dead.md)
-- [`SCRIPR` weights differ from OASIS3-MCT's (partly open)](scripr-differs.md)
+- [`SCRIPR` weights differ from OASIS3-MCT's (open)](scripr-differs.md)
 - [After a detach and a crash, `next_time` gave the input's first read](simulator-41400142-next-time-of-a-detached-rank.md)
 - [The simulator's referee asked again for a read that no rewind had forgotten](simulator-47000153-referee-asked-for-a-held-read-again.md)
 - [A slow read kept a departed shard in a broker's memory](simulator-54300085-a-slow-read-kept-a-shard-in-memory.md)
@@ -849,7 +856,11 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A whole total was put four times, beside one that was divided](standins51-05-a-whole-total-beside-a-divided-one.md)
 - [Snapshots in metres were refused beside `timselsum`](standins51-06-snapshots-beside-timselsum.md)
 - [A missed record that was corrected in part was skipped (partly open)](standins51-07-a-record-corrected-in-part.md)
+- [A stand-in's miss in one output hid a miss in another](standins51-07b-two-misses-share-a-note.md)
 - [Three guesses from CDO's history were undone](standins52-guesses-that-were-undone.md)
+- [Totals are interpolated as the second factor after their own mask (open)](standins53-01-totals-after-their-own-mask.md)
+- [A mask of wet days passed for the weights of a mean](standins53-02-a-mask-passed-for-weights.md)
+- [An older sum behind a mask makes a temperature a total (open)](standins53-03-a-masks-older-sum.md)
 - [A slow member of etcd was replaced again and again](starved-learner.md)
 - [A run that needed more than its disk was let in](storage-01-run-outgrows-its-disk.md)
 - [A closed consumer's reads outgrew the plan](storage-02-closed-consumer-outgrows-the-plan.md)
@@ -1050,6 +1061,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Totals changed at an upgrade with no word](values5-10-totals-change-at-an-upgrade.md)
 - [`SCRIPR CONSERV` left holes at a pole](values51-01-a-corner-short-of-a-pole.md)
 - [Under TLS, calls for a dead broker hold up an `mpirun` that has drawn its port (open)](values51-02-tls-holds-up-mpirun.md)
+- [`SCRIPR CONSERV` doubled the flux round a pole](values52-01-a-pole-on-a-rounded-edge.md)
+- [A replay by ranks that each hold the whole grid miscounts a repeated column (open)](values52-02-a-replay-on-whole-grid-ranks.md)
 - [A get overwrote the land mask of an array whose values were a masked array](values7-01-get-changes-the-land-mask.md)
 - [A run of 0.4.0 with unlike halo copies could not go on](values7-02-run-with-halo-copies-is-refused.md)
 - [A first-order map of SCRIP was refused as second order](values7-03-first-order-scrip-map.md)

@@ -33,3 +33,7 @@ without. The put returned in none of the four, and with `lost` at 8 s it still r
 **What failed.** Showing the put's wait in the simulator, by a slow link alone, and with late messages, repeated suspicions
 or brief partitions. The put always raised `NotSaved` after 11 to 16 s. That says little, since the simulator has neither
 lost packets nor the kernel's counters by which a put sees headway.
+
+**Seen once more, with its cause unknown.** The script of `lines/08` (links of 40 Mbit/s, steps of 4 MiB, the far holder killed) ended once with
+`NotSaved` after 61 s: "this rank's two brokers have not answered". It then held in 33 of 33 runs, and in 30 of 30 on the code before the last
+fixes. The failed run's folder was not kept, and its checkout was updated as it ended. That it is this bug is only a guess.
