@@ -12,7 +12,8 @@ raised `StepReleased`, and the job failed. Nothing was lost, and the next job fi
 **Fix.** It also does if that rank has finished once since the run last went back: its command gave 0, and the coordinator has accepted that.
 That covered only `recover = "alone"`. Under `"together"` the crash itself sends the run back: see `cuts51/02`.
 
-**Not chosen.** To count only a rank's own crashes as tries. A rank that the group's restart ended in its last work would then pass for finished. That job still fails.
+**Not chosen.** To count only a rank's own crashes as tries. A rank that the group's restart ended in its last work would then pass for finished. That job still fails
+if the same supervisor saw the crash. After a crash on another machine it gave 0, and it still does once checkpoints have left the rank behind: see `cuts52/02`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Fix.** It remembers those that are still detached. If the coordinator cannot be asked, it forgets all, as before.
 
-**Cost.** One more question to the coordinator at a rewind, if a rank has finished.
+**Cost.** One more question to the coordinator at a rewind, if a rank has finished. It also spread `cuts52/01` to `together`.
 
 **Test.** tests/runs/test_a_crash_just_after_a_rank_has_left.py now runs under both recoveries. I saw its first story fail under `together` without the fix.
 No test shows that a rank is forgotten once its detach is taken back.

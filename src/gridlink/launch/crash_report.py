@@ -49,8 +49,15 @@ class Crash:
 
     @property
     def found_reads_gone(self) -> bool:
-        """A rank that ends by MPI_Abort tells its brokers nothing."""
-        return "StepReleased" in self.partings or "StepReleased" in self.words
+        """A rank that ends by MPI_Abort tells its brokers nothing.
+
+        One that was killed may have caught the error. But a launcher kills the peers of one that
+        has not, and may give their status.
+        """
+        told, printed = "StepReleased" in self.partings, "StepReleased" in self.words
+        if self.killer in (None, signal.SIGABRT):
+            return told or printed
+        return self.task.rank is None and (told or (printed and "mpi_abort" in self.words.lower()))
 
     @property
     def complaint(self) -> str:
