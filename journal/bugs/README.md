@@ -354,6 +354,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Under `together`, a job still failed if a rank crashed just after another had left](cuts51-02-a-peers-crash-under-together.md)
 - [A detached merge's `next_time` was past a get that had failed](cuts51-03-next-time-of-a-detached-merge.md)
 - [`detach()` failed if the rank's holders were gone](cuts51-04-a-detach-without-holders.md)
+- [A detached rank that was killed passed for finished](cuts52-01-a-killed-rank-passed-for-finished.md)
+- [A crash elsewhere ends a detached rank's last work, and the job gives 0 (partly open)](cuts52-02-a-crash-elsewhere-ends-a-leavers-last-work.md)
 - [`Grid.lon` showed a damaged copy of a large grid](damaged-copy-of-a-grid.md)
 - [An old disk beside a log with one rotten step passed for the whole shard](disks3-01-old-disk-beside-a-rotten-step.md)
 - [A given-up broker that woke made its machine end healthy ranks](disks3-02-given-up-broker-fails-the-run.md)
