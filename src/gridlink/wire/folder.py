@@ -32,8 +32,8 @@ from gridlink.wire.identity import (
 from gridlink.wire.records import Holder
 from gridlink.wire.seating import Voter
 
-FORMAT = 5
-"""Format 4 lacks only fields that have defaults. Format 3 has no changeovers, and no
+FORMAT = 6
+"""Formats 4 and 5 lack only fields that have defaults. Format 3 has no changeovers, and no
 `storage.recover`. Those before it have no identity or digest, and in format 1 no value in etcd is
 deflated."""
 WITH_CHANGEOVERS = 4

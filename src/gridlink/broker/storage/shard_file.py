@@ -27,9 +27,10 @@ from gridlink.wire.records import DiskState
 
 log = logging.getLogger(__name__)
 
-FORMAT = 4
-"""In the earlier ones a file has one snapshot at most, after its blobs and before a trailer. No
-plan has regrid workers in 2, nor deflated arrays in 1."""
+FORMAT = 5
+"""Format 4 lacks only fields that have defaults. In those before it, a file has one snapshot at
+most, after its blobs and before a trailer. No plan has regrid workers in 2, nor deflated arrays
+in 1."""
 _MAGIC = b"GRIDLINK"
 _HEADER = struct.Struct("<8sIQQI16s")
 """The magic, the format, the lengths of blobs, MessagePack and padding, and a digest."""

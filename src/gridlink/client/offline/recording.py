@@ -25,7 +25,7 @@ from gridlink.util.lives import (
 )
 from gridlink.wire.folder import RunFolder
 
-FORMAT = 2
+FORMAT = 3
 """Format 1 has a rank's frames in one file, from time 0 on. Its checksums know only the time."""
 _STARTS = ".starts"
 BY_UMASK = 0o666

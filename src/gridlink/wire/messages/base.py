@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from gridlink.wire.report import Failure
 
-PROTOCOL = 7
+PROTOCOL = 8
 ANY = 1 << 62
 """A model time later than every other."""
 Time = Annotated[int, Meta(ge=0, le=ANY)]

@@ -3,7 +3,10 @@
 from gridlink.config.coupling import couplings
 from gridlink.config.cuts import cut_period
 from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.wire.folder import FORMAT, RunFolder
+from gridlink.wire.folder import RunFolder
+
+_WITH_TWINS = 5
+"""The first format of the run's folder in which seams have twins."""
 
 
 def need_twins(folder: RunFolder) -> bool:
@@ -15,7 +18,7 @@ def need_twins(folder: RunFolder) -> bool:
     An edit hides saved steps until their producer joins. So if it can, it waits for the rewind,
     after which that producer has to put again.
     """
-    run, is_upgrade = folder.manifest().run, folder.manifest().format < FORMAT
+    run, is_upgrade = folder.manifest().run, folder.manifest().format < _WITH_TWINS
     since, lone = run.edited_at or 0, []
     for each in couplings(run.components).values() if cut_period(run) else ():
         if (seams := each.input.seams) and each.spans and not each.input.twin_seams:
