@@ -4,6 +4,7 @@ anew to make this pass: `released_chain.py` says how to add one."""
 import json
 
 import numpy as np
+import pytest
 import xarray
 
 import gridlink
@@ -18,8 +19,9 @@ def assert_same_reads(found, expected):
         np.testing.assert_allclose(found[key], expected[key], rtol=1e-13, err_msg=key)
 
 
-def test_its_reads_recording_files_and_stores_are_those_of_the_release(tmp_path, monkeypatch):
-    stored.unpack("chain_0.6.0.tar.xz", tmp_path)
+@pytest.mark.parametrize("name", sorted(path.name for path in stored.HERE.glob("chain_*.tar.xz")))
+def test_its_reads_recording_files_and_stores_are_those_of_the_release(name, tmp_path, monkeypatch):
+    stored.unpack(name, tmp_path)
     as_if_from_another_file_system(RunFolder(tmp_path / "run"))
     expected = tmp_path / "expected"
     first, second = (

@@ -55,7 +55,7 @@ fields.x = { units = "K" }
 EDITED = FIRST + 'fields.y = { expr = "x + 7" }\n'
 CARRIED = EDITED.replace("ranks = 2", "ranks = 3")
 EDIT_AT, STOP_AT = 80, 120
-RELEASES = "0.4.0", "0.5.0", "0.6.0"
+RELEASES = "0.4.0", "0.5.0", "0.6.0", "0.7.0"
 
 
 def check_reads(air, t):

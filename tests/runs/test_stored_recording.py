@@ -40,7 +40,7 @@ def store(archive):
 
 
 @pytest.mark.parametrize(
-    "archive", [*WITHOUT_SENT, *(f"recording_0.{n}.0.tar.gz" for n in (3, 5, 6))]
+    "archive", [*WITHOUT_SENT, *(f"recording_0.{n}.0.tar.gz" for n in (3, 5, 6, 7))]
 )
 def test_a_stored_recording_replays_with_its_masks_and_budgets(archive, tmp_path, monkeypatch):
     stored.unpack(archive, tmp_path)
