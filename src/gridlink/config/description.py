@@ -98,7 +98,7 @@ def _input(coupling: Coupling) -> Iterator[str]:
         *([f"weights {spec.weights}"] if spec.weights else methods),
         f"normalize {spec.normalize}",
         f"fill {spec.fill}" * (spec.fill != "none"),
-        f"strays {spec.strays}{within}" * (spec.strays != "drop"),
+        f"strays {spec.strays}{within}" * bool(spec.strays != "drop" or spec.drops_strays),
         f"spread {spec.spread / 1000:g}km" if spec.spread else "",
         f"areas {spec.areas}" * (spec.areas != "geometry"),
         ("budget" + f" over {spec.budget}" * (spec.budget is not True)) * bool(spec.budget),

@@ -42,4 +42,5 @@ def _portable_input(read: InputSpec) -> InputSpec:
         vectors = read.vectors + (read.gained_vectors or ())
         read = replace(read, vectors=vectors, gained_vectors=msgspec.UNSET)
     files = {"weights": basename(read.weights), "initial": basename(read.initial)}
-    return replace(read, fields=dict(sorted(read.fields.items())), **files)
+    fields = dict(sorted(read.fields.items()))
+    return replace(read, fields=fields, drops_strays=msgspec.UNSET, **files)

@@ -73,6 +73,7 @@ def read_input(
         delivery=table.choice("delivery", ("auto", "direct", "bundled"), "auto"),
         strays_within=table.read("strays_within", distance, 0.0) or UNSET,
         spread=table.read("spread", distance, 0.0) or UNSET,
+        drops_strays=table.values.get("strays") == "drop" or UNSET,
     )
     if isinstance(spec.lag, Months) and not isinstance(spec.every, Months):
         table.fail(
@@ -204,14 +205,15 @@ def _refuse_unconservable(table: Table, spec: InputSpec, output: OutputSpec) -> 
 def _refuse_conserving_what_moves(table: Table, spec: InputSpec) -> None:
     """`conserve` keeps the integral over the overlaps, of which what a map moves is no part."""
     why_no_shares = table.document.why_no_shares
-    if not (spec.weights and spec.conserves and why_no_shares):
+    if spec.drops_strays or not (spec.weights and spec.conserves and why_no_shares):
         return
     if reason := why_no_shares(spec.weights, True):
         table.fail(
             "weights",
             f"this {reason}, and `conserve` would delete what it brings from beyond the "
             "overlaps. Remove `conserve`. Or, to have the whole integral arrive, replace the "
-            'map by a method and strays = "nearest".',
+            'map by a method and strays = "nearest". If that deletion is meant, state '
+            'strays = "drop".',
         )
 
 

@@ -50,7 +50,7 @@ def read_merge(
     for part, own in tables.items():
         for key in own.values.keys() & {"fill", "initial", *_SHARED}:
             own.fail(key, "belongs to the merged input, and applies to the result. Move it there.")
-        own.allow("from", "fields", "lag", "weights", "method", "reduce", "rest")
+        own.allow("from", "fields", "lag", "weights", "method", "reduce", "rest", "strays")
         producer, output = source_of(own, components)
         outputs[part] = components[producer].outputs[output]
     fill = read_fill(table)
@@ -103,6 +103,12 @@ def _refuse_unmergeable(table: Table, part: Coupling, so_far: list[Coupling]) ->
     first = so_far[0]
     if part.output.grid == SCALARS:
         table.fail("from", "scalars have no area, by which to merge them.")
+    if part.input.strays != "drop":
+        table.fail(
+            "strays",
+            'a part of a merge takes only "drop", since its fraction must be a share of the cell. '
+            'For "nearest", read this output through an input of its own.',
+        )
     if part.input.read_every:
         table.fail("fields", _NOT_BETWEEN)
     if part.input.reduce not in ("instant", "mean"):

@@ -445,4 +445,5 @@ def _removed_at(handle: RunHandle, coupling: Coupling) -> int | None:
 def content_hash(token: str, read: InputSpec, digest: str) -> str:
     read = replace(read, max_behind=1, delivery="auto", grid="", gained_vectors=msgspec.UNSET)
     read = replace(read, first_read=msgspec.UNSET, repeats_from=msgspec.UNSET)
+    read = replace(read, drops_strays=msgspec.UNSET)
     return hashlib.sha256(msgspec.json.encode([token, read, digest], order="sorted")).hexdigest()

@@ -56,7 +56,7 @@ def with_settings(stored: RunSpec, run: RunSpec) -> RunSpec:
         paths = {
             key: _moved(getattr(old, key), getattr(new, key)) for key in ("weights", "initial")
         }
-        return replace(old, max_behind=new.max_behind, **paths)
+        return replace(old, max_behind=new.max_behind, drops_strays=new.drops_strays, **paths)
 
     def merge(old: MergeSpec, new: MergeSpec) -> MergeSpec:
         return replace(old, initial=_moved(old.initial, new.initial))
