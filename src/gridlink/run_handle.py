@@ -35,12 +35,14 @@ from gridlink.launch import locks, stop_note
 from gridlink.launch.edits import earlier_states
 from gridlink.launch.edits.past_guests import guest_inputs
 from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.launch.past import past_of
 from gridlink.launch.supervision import notice, staying
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.upgrade.archive_drafts import StoredDrafts
 from gridlink.upgrade.grids import Reading, deferring_refusals, readings
 from gridlink.util.fence import Fence
 from gridlink.util.lives import Course
+from gridlink.util.starts import Past
 from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import Home, home_at, is_at_home, original_of
@@ -123,6 +125,19 @@ class RunHandle:
             return (*identity.copy_of, identity.run), tuple(rewinds)
         identity, noted = self._folder.served(), stop_note.read(self._folder).rewinds
         return ((), ()) if noted is None else ((*identity.copy_of, identity.run), noted)
+
+    def past(self, timeout: float = 10) -> Past:
+        """Its seal name, and every start and rewind. A stopped run's folder knows them too."""
+        return past_of(self._folder, timeout)
+
+    @property
+    def is_sealed(self) -> bool:
+        """Whether the folder is the one that last started the run, and no copy or restore of it."""
+        return self._folder.is_sealed()
+
+    def has_other_folder_at(self, path: str | os.PathLike[str]) -> bool:
+        """Whether this run's original, or a copy or a backup of it, lies at that path."""
+        return self._folder.has_other_folder_at(Path(path))
 
     def grid_digests(self) -> set[str]:
         """Of all the grids that components have joined with, also with no brokers."""

@@ -99,6 +99,7 @@ def serve(
         started=time.time(),
         job=scheduler_job(),
         identity=identity,
+        seal=own_seal.name if (own_seal := folder.manifest().seal) else "",
         protocol=PROTOCOL,
     )
     if isinstance(store, Seat):

@@ -246,9 +246,15 @@ def restarts(
 
 
 def rewind(
-    folder: RunFolder, wanted: int | None, history: int | None = None
+    folder: RunFolder,
+    wanted: int | None,
+    history: int | None = None,
+    check: Callable[[ClusterMetadata, int], None] = lambda view, cut: None,
 ) -> tuple[int, ClusterMetadata]:
-    """Begin a new history, unless the run has left this one. Gives the cut, and the run before."""
+    """Begin a new history, unless the run has left this one. Gives the cut, and the run before.
+
+    `check` is given those two before anything changes, and may raise.
+    """
     timeout = _REWIND + folder.manifest().run.lost
     before = browse(folder, timeout)
     if history not in (None, before.run.history):
@@ -265,12 +271,13 @@ def rewind(
         return list(_as_schedules(_inspect(folder, before, consumer, "schedule", key, timeout)))
 
     cut = choose_cut(before, wanted, cuts_with(before, gaps, schedules))
+    check(before, cut)
     latest = before.last_cut() if wanted is None else None
     _ask(folder, m.Rewind(1, cut, before.run.history, latest), timeout)
     after = browse(folder, timeout)
     made = after.run.rewinds[before.run.history :]
     if not made and latest not in (None, after.last_cut()):
-        return rewind(folder, wanted, history)
+        return rewind(folder, wanted, history, check)
     if not made or (history is None and made != (cut,)):  # A late request is answered too.
         raise GridlinkError(
             f"The rewind to t={cut} is not on record: another came first, or the coordinator has "

@@ -48,6 +48,11 @@ def identity_by_seeds(
     return Identity(f"{own.life:016x}", tuple(sorted(parents))) if copies else recorded
 
 
+def keeps_seal(seeds: Mapping[str, BrokerInfo], recorded: Mapping[str, BrokerInfo]) -> bool:
+    """Whether any of these seeds has come with the folder that the records know it by."""
+    return any(name in recorded and recorded[name].seal == seeds[name].seal for name in seeds)
+
+
 def caught_up(old: Placement, disk: DiskState) -> Placement | None:
     """The shard's next epoch, if the disk shows that the records have missed a move, as after
     `recover`. Records that have missed a later job or a rewind cannot be mended.

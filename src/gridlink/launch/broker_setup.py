@@ -17,6 +17,7 @@ from gridlink.launch.broker_config import (
     locate,
     split_address,
 )
+from gridlink.launch.edits.next_start import check_start
 from gridlink.launch.local import local_manifest
 from gridlink.launch.ownership import refuse_entangled_copy, require_own
 from gridlink.launch.resume import begin_job, refuse_memory_only, refuse_unchecked, resumed
@@ -69,6 +70,7 @@ def settle(
             manifest = RunManifest(run=resumed(run, folder, not config.seed), seeds=list(seeds))
         else:
             require_own(folder)
+            check_start(folder)
             refuse_unchecked(run, folder)
             manifest = local_manifest(run, folder, None, False)
             usual = local_config(config.name, manifest)

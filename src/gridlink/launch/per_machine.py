@@ -21,12 +21,13 @@ from gridlink.config.shares import ranks_of_share
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, RunStopped, Timeout
-from gridlink.launch import stop_note
+from gridlink.launch import outside_files, stop_note
 from gridlink.launch.broker_config import BrokerConfig, split_address
 from gridlink.launch.broker_process import BrokerProcess
 from gridlink.launch.crash_report import MachineLost, RunFailed
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.local import START_TIMEOUT, STOP_TIMEOUT
+from gridlink.launch.past import past_of
 from gridlink.launch.stop_note import StopNote
 from gridlink.launch.supervision.asking import ask
 from gridlink.launch.supervision.end_watch import EndWatch
@@ -154,6 +155,7 @@ class PerMachineLauncher(Launcher):
         """The generation and the lost lives for which it has last looked at the ranks."""
         self._next_knock = 0.0
         self._unanswered_knocks: list[float] = []
+        self._has_checked_files = heir
 
     def tasks(self) -> list[Task]:
         tasks = {(task.component, task.rank): task for task in super().tasks()}
@@ -260,6 +262,17 @@ class PerMachineLauncher(Launcher):
                 return each
         return None
 
+    def announce_relaunch(self, tasks: Iterable[Task], timeout: float, job: bool = False) -> None:
+        super().announce_relaunch(tasks, timeout, job)
+        if job:
+            self._check_outside_files(timeout)
+
+    def _check_outside_files(self, timeout: float) -> None:
+        """Once, before any rank or rewind. Only the coordinator knows the run's past."""
+        if not self._has_checked_files:
+            outside_files.check(self.folder, past_of(self.folder, timeout))
+            self._has_checked_files = True
+
     def announce_restart(
         self, component: str, whole: bool = False, along: Collection[str] = ()
     ) -> None:
@@ -303,6 +316,7 @@ class PerMachineLauncher(Launcher):
 
     def rewind(self, needed: bool) -> int:
         if needed:
+            self._check_outside_files(self.run.lost)
             admin.rewind(self.folder, None, self._restarts.get(REWINDS))
         view = admin.browse(self.folder, self.run.lost, COMMON)
         self._restarts = view.restarts()

@@ -17,6 +17,7 @@ from gridlink.launch.edits.handover import (
     has_store,
     refuse_earlier_carryovers,
 )
+from gridlink.launch.upgrade.folder import convert
 from gridlink.util import module_cache_writer
 from gridlink.util.mounts import mounts_of
 from gridlink.wire.folder import RunFolder, RunManifest, scheduler_job
@@ -35,6 +36,7 @@ def begin_job(
     if apart and folder.manifest_file.exists():
         manifest = replace(manifest, unnoted=folder.manifest().unnoted)
     is_upgraded = lacks_notes(folder)
+    convert(folder)
     folder.create(manifest, token, apart)
     if is_upgraded and not apart:
         note_unknown(folder, manifest.run)

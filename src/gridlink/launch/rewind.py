@@ -1,6 +1,7 @@
 """Takes a run back to a cut, or begins another experiment there."""
 
 import shutil
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -12,9 +13,11 @@ from gridlink.launch.edits.draft import Edit, Joins
 from gridlink.launch.edits.earlier_states import holder_of, require_room
 from gridlink.launch.edits.handover import complete, edit_of, hand_over
 from gridlink.launch.edits.live_copy import give_up_later_steps, take_up_later_jobs
+from gridlink.launch.edits.next_start import check_rewind
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
 from gridlink.launch.ownership import require_own
+from gridlink.launch.upgrade.folder import convert
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.wire import widening
 from gridlink.wire.folder import FORMAT, WITH_CHANGEOVERS, RunFolder
@@ -49,6 +52,7 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
                 f"The last steps of the ranks on {min(old)} are on no disk here, as in a copy of a "
                 f"live run. If they cannot be put back, give them up with --to {cut}."
             )
+        check_rewind(folder, stored_run.view, cut)
         if earlier := holder_of(stored_run, cut):
             notes = _edit_again(folder, earlier)
             return cut, account(StoredRun(folder).view, cut) + notes
@@ -57,6 +61,7 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
         if (manifest := folder.manifest()).format < FORMAT:  # Its release cannot read the record.
             if manifest.format < WITH_CHANGEOVERS:
                 refuse_half_planned(manifest.run, folder, cut)
+            convert(folder)
             folder.create(manifest)
         stored_run.store(cut)
         return cut, lines
@@ -137,7 +142,7 @@ def _needs_a_stop(folder: RunFolder, wanted: int | None) -> bool:
 
 def _through_brokers(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
     _refuse_live_ranks(folder)
-    cut, before = admin.rewind(folder, wanted)
+    cut, before = admin.rewind(folder, wanted, check=partial(check_rewind, folder))
     return cut, account(before, cut)
 
 

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from gridlink.util.durable import write_whole
+from gridlink.util.starts import Past
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import ComponentRecord, RunRecord
 
@@ -31,6 +32,8 @@ class StopNote(Struct, frozen=True, kw_only=True):
     """The run's, as this machine's broker knew them in that `generation`."""
     detached: tuple[str, ...] | None = None
     """The components that were, then."""
+    past: Past = Past()
+    """The run's, in that `generation`."""
 
 
 def of(run: RunRecord, components: Mapping[str, ComponentRecord]) -> StopNote:
@@ -44,6 +47,7 @@ def of(run: RunRecord, components: Mapping[str, ComponentRecord]) -> StopNote:
         generation=run.generation,
         rewinds=run.rewinds,
         detached=tuple(name for name, each in components.items() if each.detached),
+        past=Past(run.seal, run.start_list, run.rewinds),
     )
 
 

@@ -1,6 +1,7 @@
 """The run folder: how a process finds the run, its token and its brokers."""
 
 import os
+import stat
 import weakref
 from contextlib import suppress
 from pathlib import Path
@@ -14,9 +15,10 @@ from gridlink.errors import ConfigError
 from gridlink.util.checked_json import checked, with_digest
 from gridlink.util.durable import write_whole
 from gridlink.util.file_errors import GONE, PatientPath, StrictPath, confirmed, is_outage
+from gridlink.util.file_locks import is_locked
 from gridlink.util.lives import doubt_lives
 from gridlink.util.own_files import ONLY_OWNER_WRITES, require_own, require_secret, secure_folder
-from gridlink.wire import stamp
+from gridlink.wire import seal, stamp
 from gridlink.wire.identity import (
     UNNAMED,
     UNSTARTED,
@@ -30,7 +32,9 @@ from gridlink.wire.identity import (
     was_rewritten,
 )
 from gridlink.wire.records import Holder
+from gridlink.wire.seal import Seal
 from gridlink.wire.seating import Voter
+from gridlink.wire.upgrade.home import counts_as_sealed
 
 FORMAT = 6
 """Formats 4 and 5 lack only fields that have defaults. Format 3 has no changeovers, and no
@@ -51,6 +55,9 @@ _TRUSTED_FOLDERS = (
     "logs",
     "nodes",
 )
+_LARGEST_MANIFEST = 64 << 20
+_NO_RUN = (OSError, ValueError, RecursionError, msgspec.DecodeError, ConfigError)
+"""What a look into a folder raises if that holds no run that this user can read."""
 _NOWHERE = Path("/proc/removed")
 """Nothing is there, and nothing can be made there."""
 
@@ -67,6 +74,7 @@ class RunManifest(Struct, kw_only=True):
     simulated: bool = False
     identity: Identity | None = None
     """`RunFolder.create` fills in this and the rest."""
+    seal: Seal | None = None
     home: Home | None = None
     crossing: str = ""
     """Random, and new each time that the folder has come to another file system. It may have been
@@ -104,6 +112,8 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
     """The scheduler's job that it runs in, if any."""
     identity: Identity = Identity()
     """As its disk was stamped when it started."""
+    seal: str = ""
+    """Its folder's seal name."""
     protocol: int = 0
     """That of its messages. Before protocol 6, it did not say."""
     domain: str = ""
@@ -140,6 +150,21 @@ class _Versioned(Struct):
     format: int
     unnoted: object = msgspec.field(default=msgspec.UNSET, name="left_by_0_4")
     """A release that noted no gains or masks did not write it."""
+
+
+class _Owned(Struct):
+    identity: Identity | None = None
+    seal: Seal | None = None
+
+
+def _owner_of(place: Path) -> _Owned:
+    """Read whose folder it is. Any user may have put anything there, such as a named pipe."""
+    flags = os.O_RDONLY | os.O_NONBLOCK | os.O_NOFOLLOW
+    with open(place / "run.json", "rb", opener=lambda name, _: os.open(name, flags)) as file:
+        found = os.fstat(file.fileno())
+        if not stat.S_ISREG(found.st_mode) or found.st_size > _LARGEST_MANIFEST:
+            raise ValueError("it is no manifest")
+        return msgspec.json.decode(file.read(found.st_size), type=_Owned)
 
 
 class _Entry:
@@ -260,6 +285,7 @@ class RunFolder:
             with suppress(FileNotFoundError):  # A live store's log comes and goes.
                 records.chmod(records.stat().st_mode & 0o700)
         identity, nonce, stamping = self.identify(apart)
+        name = self.seal_name() if self.manifest_file.exists() else ""
         if not self.token_file.exists():
             write_whole(self.token_file, (token or os.urandom(32).hex()).encode())
         if self._held:
@@ -286,12 +312,63 @@ class RunFolder:
                 if not self.stopped_file.exists():
                     doubt_lives(self.path)
         home = home_at(self.path, nonce)
-        manifest = replace(manifest, identity=identity, home=home, stamping=stamping)
+        own = self._renew_seal(name)
+        manifest = replace(manifest, identity=identity, seal=own, home=home, stamping=stamping)
         self.write_manifest(manifest)
+        seal.remove_earlier(self.path, own)
         if stamping:
             for disk in self._disks():
                 self._restamp(disk, bool(identity.copy_of))
             self.write_manifest(replace(manifest, stamping=False))
+
+    def _renew_seal(self, name: str) -> Seal:
+        """A live run keeps its seal, since other hosts may have cached the manifest."""
+        last = self.manifest().seal if name else None
+        if last and seal.matches(self.path, last) and self._is_in_use():
+            return last
+        return seal.make(self.path, name or new_id())
+
+    def is_sealed(self) -> bool:
+        """Whether this is the very folder that last started the run, under whatever name."""
+        return bool(self.seal_name())
+
+    def seal_name(self) -> str:
+        """Empty if the seal is broken, until a start draws a new name."""
+        manifest = self.manifest()
+        if (own := manifest.seal) is None:
+            home = manifest.home
+            return home.nonce if home and counts_as_sealed(self.manifest_file, home) else ""
+        if seal.matches(self.path, own) or seal.matches(self.path, own, self._is_in_use()):
+            return "" if self._is_clone(own) else own.name
+        return "" if self.manifest().seal == own else self.seal_name()  # A start has renewed it.
+
+    def _is_clone(self, own: Seal) -> bool:
+        """A snapshot of a whole file system has even the inodes and birth times of its original."""
+        place = Path(os.fsdecode(own.path))
+        with suppress(*_NO_RUN):
+            if place != self.path and not seal.is_same_folder(place, self.path):
+                theirs = _owner_of(place).seal
+                return bool(theirs and theirs.name == own.name and seal.matches(place, theirs))
+        return False
+
+    def _is_in_use(self) -> bool:
+        """Whether a broker has its lock here. No broker may ask: the look would undo its lock."""
+        return any(map(is_locked, (self.path / "locks").glob("*.lock")))
+
+    def is_apart(self) -> bool:
+        """Whether it is one machine's own folder, of a run whose machines share none."""
+        identity = self.manifest().identity
+        return bool(identity and not identity.run)
+
+    def has_other_folder_at(self, place: Path) -> bool:
+        """Whether this run's original, or a copy or a backup of it, lies there."""
+        with suppress(*_NO_RUN):
+            ours, theirs = self.manifest().identity, _owner_of(place).identity
+            if self.is_apart() and place.stat().st_uid == self.path.stat().st_uid:
+                ours, theirs = self.served(), RunFolder(place).served()
+            if ours and theirs and ours.is_related_to(theirs):
+                return not seal.is_same_folder(place, self.path)
+        return False
 
     def raise_format(self) -> None:
         if (manifest := self.manifest()).format < FORMAT:

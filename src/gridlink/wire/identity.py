@@ -38,6 +38,10 @@ class Identity(Struct, frozen=True):
         named = (parent for parent in self.copy_of if not parent.startswith(UNNAMED))
         return (self.run,) if self.run else tuple(named)
 
+    def is_related_to(self, other: "Identity") -> bool:
+        """Whether the two are one run, or began as copies of one."""
+        return bool({self.run, *self.copy_of} & {other.run, *other.copy_of} - {""})
+
 
 class Home(Struct, frozen=True):
     """Where a folder was when it last started brokers."""

@@ -199,7 +199,12 @@ class Edit:
         stored_run, view = self._stored_run, self._view
         generation, rewinds = view.run.generation + 1, view.run.rewinds
         records: dict[str, object] = {
-            "run": RunRecord(generation=generation, fence=generation, rewinds=rewinds)
+            "run": RunRecord(
+                generation=generation,
+                fence=generation,
+                rewinds=rewinds,
+                start_list=view.run.start_list,
+            )
         }
         for shard, epoch in stored_run.epochs.items():
             placement = Placement(shard=shard, generation=generation, epoch=epoch)

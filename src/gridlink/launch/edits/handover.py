@@ -19,6 +19,7 @@ from gridlink.launch import locks, map_digests
 from gridlink.launch.edits import earlier_states, folders, live_copy
 from gridlink.launch.edits.draft import Edit, Joins
 from gridlink.launch.edits.last_edit import mend_manifest
+from gridlink.launch.edits.next_start import check_start
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade.lone_seams import need_twins
 from gridlink.launch.ownership import require_own
@@ -37,6 +38,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
     if has_store(folder):
         live_copy.reconcile(folder)
     require_own(folder)
+    check_start(folder)
     complete(folder)
     request = widening.request(folder.path)
     joins = Joins(new_cells, new_masks, request.exists() and not locks.running(folder))

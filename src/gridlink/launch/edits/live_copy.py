@@ -17,6 +17,7 @@ from gridlink.cluster.admission import (
 from gridlink.cluster.rewinding import choose_cut, refuse_lost, time_text
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
+from gridlink.launch.edits.next_start import check_rewind, check_start
 from gridlink.launch.edits.stored_run import StoredRun, was_copied
 from gridlink.launch.ownership import require_own
 from gridlink.util.durable import sync_folder
@@ -43,12 +44,13 @@ def reconcile(folder: RunFolder) -> None:
             f"In {folder.path}, {records_older_than(folder.data_dir(''))} If it is a copy that was "
             "made while one job ended or the next began, use `gridlink rewind`."
         )
-    with suppress(ConfigError):
+    check_start(folder)
+    try:
         # The file alone may be left from an earlier backup, or from a `down` given to the copy.
         if folder.stopped_file.exists() and view.run.stopping:
             return
         _catch_up(stored_run)
-        cut = None
+        cut, late = None, set[Path]()
         if behind := _recall_cuts(stored_run):
             refuse_lost(view, stored_run.lost_shards())
             try:
@@ -57,8 +59,15 @@ def reconcile(folder: RunFolder) -> None:
                 if not (late := _late_disks(stored_run)):
                     raise
                 _set_aside(folder, late)
-                return reconcile(folder)
-        stored_run.mend_lives()
+        if not late:
+            stored_run.mend_lives()
+    except ConfigError:
+        return
+    if late:
+        return reconcile(folder)
+    if cut is not None:
+        check_rewind(folder, view, cut)
+    with suppress(ConfigError):
         stored_run.store(cut)
 
 

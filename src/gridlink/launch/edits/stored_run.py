@@ -44,6 +44,7 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.carryover import ComponentCarryover, RankCarryover, load, load_component
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.identity import new_id
 from gridlink.wire.records import NEVER, DiskState, Placement
 
 
@@ -71,6 +72,8 @@ class StoredRun:
             except (ConfigError, StoreUnavailable) as error:
                 raise ConfigError(str(error).replace(scratch, str(folder.path))) from None
         self.ballot = records.get(LEADER)
+        self.has_had_brokers = any(key.startswith("broker/") for key in records)
+        """False for the records that an edit has made, until their first start."""
         self._as_edited = stored_run_spec(folder, records.get)
         self.view = ClusterMetadata(self._as_edited)
         self.view.apply(records)
@@ -255,14 +258,15 @@ class StoredRun:
 
     def rewind(self, cut: int) -> None:
         """In memory only."""
-        self.view.set("run", self.view.run.rewound(cut))
+        self.view.set("run", self.view.run.rewound(cut, new_id()))
         self._ranks = {}
         for state in self.states.values():
             state.follow(self.view.run.rewinds, self.view.couplings)
 
     def store(self, rewound_to: int | None) -> None:
         """With the records that the disks have mended. No other call changes the folder."""
-        rewound = {} if rewound_to is None else {"run": self.view.run.rewound(rewound_to)}
+        run = self.view.run
+        rewound = {} if rewound_to is None else {"run": run.rewound(rewound_to, new_id())}
         if not (records := self._mended | rewound):
             return
         writes = {key: msgspec.msgpack.encode(record) for key, record in records.items()}

@@ -1,0 +1,1 @@
+"""Converts the folder of an earlier release, once."""

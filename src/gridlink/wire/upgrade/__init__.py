@@ -1,0 +1,1 @@
+"""What only the manifests of earlier releases need."""
