@@ -26,6 +26,8 @@ def _portable(spec: ComponentSpec) -> ComponentSpec:
         cwd=msgspec.UNSET,
         env=msgspec.UNSET,
         detach_on_close=msgspec.UNSET,
+        optional=msgspec.UNSET,
+        ok_statuses=msgspec.UNSET,
         grids={},  # The ranks' grids are compared when they join.
         outputs={
             name: replace(output, fields=dict(sorted(output.fields.items())))

@@ -115,7 +115,7 @@ class MixedRunFile:
 
     def _alone(self, name: str, table: Table) -> ComponentSpec:
         """What it takes to start a model."""
-        own = "ranks", "command", "starts_ranks", "het_group", "cwd", "env"
+        own = "ranks", "command", "starts_ranks", "het_group", "cwd", "env", "ok_statuses"
         table.allow("oasis", "inputs", "replay", "detach_on_close", *own)
         table.require("command", '"mpirun -n 4 ./ocean"')
         table.table("inputs")

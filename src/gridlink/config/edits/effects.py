@@ -71,6 +71,8 @@ def with_settings(stored: RunSpec, run: RunSpec) -> RunSpec:
             cwd=new.cwd,
             env=new.env,
             detach_on_close=new.detach_on_close,
+            optional=new.optional,
+            ok_statuses=new.ok_statuses,
             grids=matched(_settled, old.grids, new.grids),
             outputs=matched(output, old.outputs, new.outputs),
             inputs=matched(read, old.inputs, new.inputs),
