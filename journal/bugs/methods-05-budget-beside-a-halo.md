@@ -44,3 +44,5 @@ while another owned the other copies. The first took itself for the only rank, a
 unless the run file has one rank. That costs a hash and a listing of the folder. `test_a_rank_that_owns_a_copy_of_every_place_may_not_be_alone` was seen to fail without it.
 Two cases stay open, since such a rank 0 has the same arguments and files whether it is alone or not. In a recording by 0.6.0 it counts as alone. And one rank that replays
 with just the halo of such a recorded rank counts as that one did.
+
+**Ended** by [recording what each rank received](../replayed-budgets.md).

@@ -1,4 +1,4 @@
-# A replay by ranks that each hold the whole grid miscounts a repeated column (open)
+# A replay by ranks that each hold the whole grid miscounts a repeated column
 
 `values52/02`
 
@@ -18,7 +18,6 @@ A recording by 0.6.0 in which rank 0 owned a copy of every place, beside another
 **Cause.** Ranks of a replay do not talk. Each guesses from its own halo and the recording which copy of a column another will count:
 `with_recorded_repeats` and `_seems_alone`, in client/offline/recording_file.py.
 
-**Not fixed.** The first two rows and the old recording are regressions of those changes. They were kept, since they mend replays with the recorded halos, and
-300 of the tester's 450 replays are right, against 249 before. No further rule was tried: each of the earlier ones mended some replays and spoilt others.
+**Fix.** [Recordings store what each rank received](../replayed-budgets.md), and the guesses are deleted.
 
-**Test.** The table's rows are expected failures in tests/known_issues/test_replay_on_whole_grids.py.
+**Test.** The table's rows are in tests/runs/test_replayed_budgets.py.

@@ -220,7 +220,8 @@ def recordings(folder):
         sent.write(frame)
 
     def replayed(place):
-        link = ReplayLink(place, "air", 0, lambda spec: register(spec, {"": GRID}, {}, {}))
+        grids = {"": GRID}
+        link = ReplayLink(place, "air", 0, lambda spec: (register(spec, grids, {}, {}), grids))
         frames = [link.get("ocean", t) for t in times]
         found = [(f.window, bits({n: (f[n], f.fraction(n)) for n in f})) for f in frames]
         return found, np.array([frame.budget("x").sent for frame in frames])

@@ -94,7 +94,8 @@ def merged_recordings(scratch):
     inputs = inputs_of(run.spec.components, "air")
 
     def replayed(place):
-        link = ReplayLink(place, "air", 0, lambda spec: register(spec, {"": GRID}, {}, {}))
+        grids = {"": GRID}
+        link = ReplayLink(place, "air", 0, lambda spec: (register(spec, grids, {}, {}), grids))
         due = ((name, t) for t in range(0, 120, 10) for name in inputs if link.due(name, t))
         frames = [link.get(name, t) for name, t in due]
         planes = [{n: (frame[n], frame.fraction(n)) for n in frame} for frame in frames]

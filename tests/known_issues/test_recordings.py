@@ -8,7 +8,6 @@ from pathlib import Path
 import numpy as np
 
 import gridlink
-from gridlink.client.offline import recording_file
 from gridlink.wire.folder import RunFolder
 from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
@@ -22,7 +21,6 @@ from tests.runs.stories import GRID, pair, put, read
 from tests.runs.test_copy_on_another_file_system import recorded_job
 from tests.runs.test_identity import copy, stopped
 from tests.runs.test_recording_is_faithful import tape
-from tests.runs.test_recording_of_own_corners import columns, first_frames
 
 __all__ = ["tape"]
 
@@ -97,17 +95,3 @@ def hide(run):
     run.down()
     (far := run.dir.parent / "far/away").mkdir(parents=True)
     run.dir.rename(far / "elsewhere")
-
-
-def test_a_replay_of_0_4_0_counts_a_cell_once_that_another_rank_repeats(story, tape, monkeypatch):
-    run = story(pair(air={"ranks": 2}, budget=True))
-    put(run.link("ocean"), 0)
-    halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
-    live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
-    # That release recorded no corners.
-    monkeypatch.setattr(recording_file, "_geometry", lambda _: None)
-    again = first_frames(tape.replay(rank=rank, **half) for rank, half in enumerate(halves))
-    for right, frame in zip(live, again, strict=True):
-        assert frame["x"].tolist() == right["x"].tolist()
-        got = outcome(frame.budget, "x")
-        promised(isinstance(got, gridlink.DataLost) or np.allclose(got, right.budget("x")), got)

@@ -27,6 +27,14 @@ def columns(start, stop, halo="", width=12, west=0):
     return {"grid": grid, "cells": cells, "halo": outside}
 
 
+def forget_received(tape):
+    """Make it like a recording from before format 3."""
+    files = [*tape.path.glob("*/received-*")]
+    assert files
+    for file in files:
+        file.unlink()
+
+
 def first_frames(links, t=0):
     return [link.get("ocean", t, timeout=PATIENCE) for link in list(links)]
 
@@ -47,22 +55,13 @@ def test_a_halo_may_differ_from_its_owners_cells(story, tape, halo):
         tape.replay(**columns(0, 6, halo, west=5))
 
 
-def test_a_cell_that_another_rank_repeats_counts_once(story, tape):
-    run = story(pair(air={"ranks": 2}, budget=True))
-    put(run.link("ocean"), 0)
-    halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
-    live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
-    again = first_frames(tape.replay(rank=rank, **half) for rank, half in enumerate(halves))
-    assert np.allclose([each.budget("x") for each in again], [each.budget("x") for each in live])
-
-
 def test_without_recorded_corners_only_a_lone_rank_has_a_budget(story, tape, monkeypatch):
     run = story(pair(air={"ranks": 2}, budget=True))
     put(run.link("ocean"), 0)
     halves = [columns(0, 7, width=14), columns(7, 14, width=14)]
     live = first_frames(tape.record(run, rank, **half) for rank, half in enumerate(halves))
     monkeypatch.setattr(recording_file, "_geometry", lambda _: None)
-    monkeypatch.setattr(recording_file, "_recorded_as_owned", lambda _: None)
+    forget_received(tape)
     half, whole = first_frames(tape.replay(**c) for c in (halves[1], columns(0, 14, width=14)))
     assert half["x"].tolist() == live[1]["x"].tolist()
     with pytest.raises(DataLost, match="replay on one rank"):
@@ -163,17 +162,9 @@ def test_so_do_two_ranks_that_each_have_all_cells(story, tape):
 
 
 @pytest.mark.parametrize(
-    ("owned", "is_old"),
-    [
-        ((range(2), range(2, 14)), False),
-        ((range(2, 14), range(2)), False),
-        ((range(1, 13), [13]), False),
-        ((range(2), range(2, 14)), True),
-    ],
+    "owned", [(range(2), range(2, 14)), (range(2, 14), range(2)), (range(1, 13), [13])]
 )
-def test_a_rank_that_owns_a_copy_of_every_place_may_not_be_alone(
-    story, tape, tmp_path, owned, is_old
-):
+def test_a_rank_that_owns_a_copy_of_every_place_may_not_be_alone(story, tape, owned):
     def received(link):
         whole = columns(0, 14, width=14)
         parts = [whole | {"halo": ~np.isin(whole["cells"] % 14, each)} for each in owned]
@@ -183,6 +174,4 @@ def test_a_rank_that_owns_a_copy_of_every_place_may_not_be_alone(
     run = story(pair(air={"ranks": 2}, budget=True))
     put(run.link("ocean"), 0)
     live = received(lambda **options: tape.record(run, **options))
-    for note in [*tmp_path.rglob("*.owned")] if is_old else ():
-        note.unlink()
     assert received(tape.replay) == pytest.approx(live, 1e-14)

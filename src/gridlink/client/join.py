@@ -94,7 +94,7 @@ def join(
                 StrictPath(recording),
                 component,
                 rank,
-                lambda s: _register(s, grids, cells, halo, 0)[0],
+                lambda s: _register(s, grids, cells, halo, 0),
             )
 
         try:

@@ -75,6 +75,19 @@ def _counts_fewer(variable: str, ranks: int) -> bool:
     return size.isdecimal() and int(size) < ranks
 
 
+def launched_processes(rank: int | None) -> int | None:
+    """How many processes the launcher started, or None if nothing says.
+
+    `rank` is the one that the model gave. With neither that nor a launcher, it runs alone.
+    """
+    source = next((name for name in RANK_VARIABLES if name in os.environ), None)
+    if source is None:
+        return 1 if rank is None else None
+    size = os.environ.get(_SIZE_VARIABLES.get(source, ""), "")
+    is_its_own = rank is None or os.environ[source].strip() == str(rank)
+    return int(size) if size.isdecimal() and is_its_own else None
+
+
 def find_rank(component: str, ranks: int, rank: int | None = None) -> int:
     """The only rank of a component needs no variable, and ignores those of an enclosing job."""
     if ranks > 1 and ONE_RANK in os.environ and os.environ.get("GRIDLINK_COMPONENT") == component:

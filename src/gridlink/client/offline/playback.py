@@ -1,7 +1,6 @@
 """Frames out of a recording, on any cells of the recorded grid."""
 
-from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
@@ -9,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.client.frame import Budget, Field, Frame, copy_of
-from gridlink.client.getting.budgets import budgeted, from_storage
+from gridlink.client.getting.budgets import from_storage
 from gridlink.client.offline.recording import read_label
 from gridlink.client.offline.recording_file import (
     PARTS,
@@ -18,52 +17,30 @@ from gridlink.client.offline.recording_file import (
     Windows,
     frame_layout,
     of_counted,
-    with_recorded_repeats,
 )
+from gridlink.client.offline.repeated_cells import RecordedBudgets, RepeatedCells
 from gridlink.config.coupling import Coupling
 from gridlink.config.times.periods import due_times
 from gridlink.errors import ConfigError, DataLost, EndOfStream
 from gridlink.grids.arrays import Floats, locate
 from gridlink.plan.pieces import field_shape
-from gridlink.plan.registration import LocalCells
+from gridlink.plan.registration import LocalCells, owned_cells
 from gridlink.plan.weighting import budget_areas
-
-
-@dataclass
-class _UnknownBudgets(Mapping[str, Budget]):
-    """Those of a rank that cannot tell which of its cells another rank repeats."""
-
-    coupling: Coupling
-    time: int
-
-    def __getitem__(self, name: str) -> Budget:
-        if name not in budgeted(self.coupling):
-            raise KeyError(name)
-        raise DataLost(
-            f'The budget of "{name}" in {self.coupling.key} at t={self.time} could count a cell '
-            "twice: this rank gives only its own corners, and the recording lacks the others'. "
-            "Record it again, or replay on one rank.",
-            self.coupling.producer,
-            time=self.time,
-        )
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(budgeted(self.coupling))
-
-    def __len__(self) -> int:
-        return len(budgeted(self.coupling))
 
 
 class Playback:
     """One input. A cell may be in several tracks, as halo or from jobs that split the grid anew."""
 
+    repeated: RepeatedCells | None = None
+    """The link sets it for an input with a budget, if the grid may repeat cells."""
+
     def __init__(self, root: Path, coupling: Coupling, share: LocalCells, rank: int) -> None:
         self._rank, self._sent = rank, Sent(root, coupling)
         self._windows = Windows(root, coupling)
         tracks = Track.find(root, coupling, share)  # It refuses another grid.
-        marked = with_recorded_repeats(root, coupling, share, rank)
-        self._knows_repeats = marked is not None
-        self._areas = None if marked is None else budget_areas(coupling, marked)
+        self._areas = None
+        if coupling.input.budget:
+            self._areas = budget_areas(coupling, share.among(owned_cells([share])))
         self.coupling, self._shape = coupling, share.places.shape
         self._layout = frame_layout(coupling, share.places.size)
         self._index = share.cells.index[share.places.ravel()]
@@ -128,10 +105,11 @@ class Playback:
         if self._counted and (self._counts_all or self._counted.has(t)):
             counted = self._counted.frame(t)
             shares = fractions | {name: counted.fraction(name) for name in counted}
-        budgets: Mapping[str, Budget] = _UnknownBudgets(self.coupling, t)
-        if self._knows_repeats:
-            unfilled = self._unfilled(t, fields, fractions)
-            budgets = from_storage(self.coupling, self._areas, unfilled, shares, sent)
+        unfilled = self._unfilled(t, fields, fractions)
+        budgets: Mapping[str, Budget]
+        budgets = from_storage(self.coupling, self._areas, unfilled, shares, sent)
+        if self.repeated:
+            budgets = RecordedBudgets(self.repeated, t, budgets)
         if t >= self.coupling.first:  # It may begin before an edit.
             specs |= self.coupling.at(t).fields
             fields = {name: f for name, f in fields.items() if not self._is_later(whole[name])}

@@ -6,10 +6,10 @@
     INPUT/HASH.cells        the global indices of one rank's cells, and the grid's digest
     INPUT/HASH.frames       that rank's frames. Each further GiB is in HASH.frames.N
     INPUT/HASH.sourceless   a bit for each of those cells, set if no producer cell reached it
-    INPUT/HASH.SUM.owned    with a budget, those of the cells that the rank owned
     INPUT+counted/          with a budget of extremes, the shares of the cells that counted in it
     INPUT+coverage@T/       the coverage for the reads from T on
     INPUT/sent              with a budget, what the producer sent
+    INPUT/received-RANK     with a budget, what that rank received
     INPUT/windows           the first and last put in each read
 
 Frames have a fixed size and lie in order of time, so a restarted rank writes the same bytes to the
@@ -19,16 +19,17 @@ data.
 
 import os
 import shutil
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from gridlink.client.frame import Frame
+from gridlink.client.frame import Budget, Frame
 from gridlink.client.getting.budgets import budgeted
 from gridlink.client.offline.recording import BY_UMASK, damaged, read_label
 from gridlink.config.coupling import Coupling, MergedCoupling
@@ -39,7 +40,7 @@ from gridlink.grids.cells import Cells
 from gridlink.plan import codec
 from gridlink.plan.cell_query import BUDGET_RANK
 from gridlink.plan.field_groups import field_groups
-from gridlink.plan.registration import LocalCells, owned_cells
+from gridlink.plan.registration import LocalCells
 from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.exclusive import exclusively, unused
 from gridlink.util.fence import in_place
@@ -116,6 +117,7 @@ def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) ->
         unheeded = rewinds[int(heeded) :]  # None, if the run has been restored from a backup.
         for coupling in inputs if unheeded else ():
             files: list[RecordingFile] = [Sent(root, coupling)] if coupling.input.budget else []
+            files += Received.every(root, coupling)
             files += Track.every(root, coupling)
             for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
                 files += Track.every(root, part)
@@ -274,10 +276,6 @@ class Track(RecordingFile):
                 f'{os.path.normpath(root)} has "{coupling.name}" on another grid or mask, and no '
                 "replay could read both. Record into another folder."
             )
-        if coupling.input.budget:
-            owned = codec.encode(owned_cells([share]))
-            digest = xxhash.xxh3_128_hexdigest(owned)
-            write_whole(path.with_suffix(f".{digest}.owned"), owned, BY_UMASK)
         write_whole(path.with_suffix(".cells"), content, BY_UMASK)
         track = cls(path, coupling, index)
         for file, header in headers.items():
@@ -373,59 +371,16 @@ class CountedTrack(Track):
         super().write(Frame(frame.time, frame.window, dict(frame), share))
 
 
-def with_recorded_repeats(
-    root: Path, coupling: Coupling, share: LocalCells, rank: int
-) -> LocalCells | None:
-    """Of a cell's copies, the first that a recorded rank owned counts, or else the first of all.
-
-    The recording does not decide for a rank that seems alone, or owns a cell that was only a halo.
-    None if it would need corners that the recording lacks, as old ones do.
-    """
-    if coupling.input.budget and rank == 0 and _seems_alone(root / coupling.name, share):
-        return share.among(owned_cells([share]))
-    owned = _recorded_as_owned(root / coupling.name) if coupling.input.budget else None
-    if owned and np.isin(owned_cells([share]).index, owned.index).all():
-        around = Cells.merge([owned, share.cells])
-        order = np.argsort(~np.isin(around.index, owned.index), kind="stable")
-        counted = order[np.unique(around.originals[order], return_index=True)[1]]
-        repeats = ~np.isin(share.cells.index, around.index[counted])
-        return msgspec.structs.replace(share, repeats=repeats)
-    if not (share.partial and coupling.input.budget):
-        return share
-    headers = [_read_cells(path) for path in sorted((root / coupling.name).glob("*.cells"))]
-    others = list(map(_geometry, headers))
-    for header, cells in zip(headers, others, strict=True):
-        index = np.frombuffer(header.index, "<i8")
-        if cells is None and not np.isin(index, share.cells.index).all():
-            return None
-    unmasked = [each.unmasked() for each in (share.cells, *others) if each is not None]
-    around = Cells.merge([*unmasked, share.cells])
-    repeats = around.repeats()[np.searchsorted(around.index, share.cells.index)]
-    return msgspec.structs.replace(share, repeats=repeats)
+def recorded_cells(root: Path, coupling: Coupling) -> Ints:
+    """The global indices of all the cells that any rank has recorded."""
+    return np.concatenate([np.zeros(0, int), *(each.index for each in Track.every(root, coupling))])
 
 
-def _seems_alone(folder: Path, share: LocalCells) -> bool:
-    """It owns a copy of every place. If a recorded rank owned the same, it may have had company."""
-    if not share.cells.is_whole:
-        return False
-    originals, owned = share.cells.originals, owned_cells([share])
-    if not np.isin(originals[share.cells.mask], originals[share.piece_places]).all():
-        return False
-    was_recorded = any(folder.glob(f"*.{xxhash.xxh3_128_hexdigest(codec.encode(owned))}.owned"))
-    is_so_by_the_run_file = bool(np.all(share.among(owned).repeats == share.repeats))
-    return is_so_by_the_run_file or not was_recorded
-
-
-def _recorded_as_owned(folder: Path) -> Cells | None:
-    """None if some track is too old to have noted them."""
-    notes, parts = sorted(folder.glob("*.owned")), []
-    if {file.stem for file in folder.glob("*.cells")} - {Path(file.stem).stem for file in notes}:
-        return None
-    for file in notes:
-        if not file.stem.endswith(xxhash.xxh3_128_hexdigest(content := file.read_bytes())):
-            raise damaged(file)
-        parts.append(codec.decode(content, Cells))
-    return Cells.merge(parts) if parts else None
+def recorded_geometry(root: Path, coupling: Coupling) -> Cells | None:
+    """The unmasked cells of ranks that each gave their own corners. None if some are lacking."""
+    paths = sorted((root / coupling.name).glob("*.cells"))
+    parts = [cells.unmasked() for p in paths if (cells := _geometry(_read_cells(p))) is not None]
+    return Cells.merge(parts) if parts and len(parts) == len(paths) else None
 
 
 def _values(record: NDArray[np.void], places: Ints) -> list[bytes]:
@@ -438,11 +393,10 @@ def _values(record: NDArray[np.void], places: Ints) -> list[bytes]:
 
 
 class Sent(RecordingFile):
-    """One input's integrals sent. The others follow from the frames, on any decomposition."""
+    """One input's integrals sent."""
 
     def __init__(self, root: Path, coupling: Coupling) -> None:
-        planes = [(name, "f8", (spec.levels or 1,)) for name, spec in budgeted(coupling).items()]
-        super().__init__(root / coupling.name / "sent", coupling, np.dtype(sorted(planes)))
+        super().__init__(root / coupling.name / "sent", coupling, _budget_planes(coupling))
         self._first, self._producer = coupling.first, coupling.producer
 
     def write(self, frame: Frame) -> None:
@@ -464,6 +418,46 @@ class Sent(RecordingFile):
             name: np.full(self.layout[name].shape, np.nan if stored is None else stored[name])
             for name in self.layout.names or ()
         }
+
+
+class Received(RecordingFile):
+    """One rank's share of an input's integrals received."""
+
+    class Share(NamedTuple):
+        ranks: int
+        """How many the component had at that read."""
+        cells: int
+        """The digest of the rank's cells."""
+        integrals: dict[str, Floats]
+
+    def __init__(self, root: Path, coupling: Coupling, rank: int) -> None:
+        layout = [("ranks", "<i8"), ("cells", "<u8"), ("integrals", _budget_planes(coupling))]
+        super().__init__(root / coupling.name / f"received-{rank}", coupling, np.dtype(layout))
+
+    @classmethod
+    def every(cls, root: Path, coupling: Coupling) -> list["Received"]:
+        names = {file.stem for file in (root / coupling.name).glob("received-*")}
+        ranks = (name.removeprefix("received-") for name in names)
+        return [cls(root, coupling, int(rank)) for rank in ranks if rank.isdecimal()]
+
+    @staticmethod
+    def digest(share: LocalCells) -> int:
+        index = share.cells.index[share.places.ravel()].astype("<i8")
+        return xxhash.xxh3_64_intdigest(index.tobytes())
+
+    def write(self, ranks: int, cells: int, t: int, budgets: Mapping[str, Budget]) -> None:
+        stored = np.zeros((), self.layout)
+        stored["ranks"], stored["cells"] = ranks, cells
+        for name in self.layout["integrals"].names or ():
+            stored["integrals"][name] = budgets[name].received if name in budgets else np.nan
+        self.store(t, stored)
+
+    def at(self, t: int) -> Share | None:
+        if (stored := self.read(t)) is None:
+            return None
+        names = self.layout["integrals"].names or ()
+        integrals = {name: stored["integrals"][name].copy() for name in names}
+        return self.Share(int(stored["ranks"]), int(stored["cells"]), integrals)
 
 
 class Windows(RecordingFile):
@@ -490,6 +484,12 @@ class Windows(RecordingFile):
     def _abandoned(self, t: int, record: NDArray[np.void]) -> list[RecordingFile]:
         """A window counts only with its frame."""
         return []
+
+
+def _budget_planes(coupling: Coupling) -> np.dtype[np.void]:
+    """An integral for each level of each field that has a budget."""
+    specs = sorted(budgeted(coupling).items())
+    return np.dtype([(name, "f8", (spec.levels or 1,)) for name, spec in specs])
 
 
 def frame_layout(coupling: Coupling, cells: int) -> np.dtype[np.void]:

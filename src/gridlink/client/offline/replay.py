@@ -14,10 +14,11 @@ from typing import Any
 import numpy as np
 
 from gridlink.client.calls.turns import seconds_of
-from gridlink.client.frame import Deliver, Frame, Keep, Out, unchanged
+from gridlink.client.frame import Budget, Deliver, Frame, Keep, Out, unchanged
 from gridlink.client.link import Link, Receipt
 from gridlink.client.model_time import model_time
-from gridlink.client.net.discovery import REPLAY_FROM, find_rank
+from gridlink.client.net.discovery import REPLAY_FROM, find_rank, launched_processes
+from gridlink.client.offline.initial_budgets import LateBudgets
 from gridlink.client.offline.merges import (
     MergedPlayback,
     PartTrack,
@@ -36,6 +37,7 @@ from gridlink.client.offline.recording import (
 )
 from gridlink.client.offline.recording_file import (
     CountedTrack,
+    Received,
     Sent,
     Track,
     Windows,
@@ -44,6 +46,7 @@ from gridlink.client.offline.recording_file import (
     take_back,
     take_back_coverages,
 )
+from gridlink.client.offline.repeated_cells import RepeatedCells, Seat
 from gridlink.client.offline.track_signatures import TrackSignatures
 from gridlink.client.out.arrays import OutArrays, OutForms
 from gridlink.client.presence import fence_for, learn_starts
@@ -54,6 +57,7 @@ from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.config.times.periods import Period, round_up
 from gridlink.errors import ConfigError, GridlinkError, Timeout, UsageError
 from gridlink.grids.arrays import Floats
+from gridlink.grids.grid import Grid
 from gridlink.plan.cell_query import BUDGET_RANK
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import Registration
@@ -89,6 +93,9 @@ class RecordingLink(Link):
         self._root, self._who, self._shares = root, who, own.grids
         self._writes: dict[str, list[Callable[[Frame], None]]] = {}
         self._tracks: dict[str, Track] = {}
+        self._received: dict[str, Callable[[int, Mapping[str, Budget]], None]] = {}
+        self._late: dict[str, list[LateBudgets]] = {}
+        """By input, the budgets of its `initial` reads that may not be on disk yet."""
         self._began_at = self.restart_time
         self._noted: set[str] = set()
         """The inputs of which this life has recorded which cells have sources."""
@@ -118,6 +125,9 @@ class RecordingLink(Link):
             files: list[Track | Sent] = []
             if coupling.input.budget and self.rank == BUDGET_RANK:
                 files.append(Sent(root, coupling))
+            if coupling.input.budget:
+                write = Received(root, coupling, self.rank).write
+                self._received[name] = partial(write, self.spec.ranks, Received.digest(share))
             for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
                 files.append(PartTrack.create(root, part, share))
             if counted := of_counted(coupling):
@@ -164,11 +174,36 @@ class RecordingLink(Link):
                 reached = self._inputs[input].reached()
                 self._write(partial(self._tracks[input].note_sources, reached), deadline)
                 self._noted.add(input)
+            if input in self._received:
+                self._record_received(input, frame, deadline)
             for write in self._writes[input]:
                 self._write(partial(write, frame), deadline)
             return keep(frame)
 
         return super().get(input, t, timeout, out, keep=record, deliver=deliver)
+
+    def _record_received(self, input: str, frame: Frame, deadline: float) -> None:
+        """Write the rank's share of a frame's budgets.
+
+        Those of an `initial` read may need ranks that have not joined yet, and that get waits for
+        nobody. They are written when the model asks for them, or else at the first ordinary read.
+        """
+        budgets, t = frame._budgets or {}, frame.time
+
+        def written(deadline: float = inf) -> dict[str, Budget]:
+            made = dict(budgets)
+            self._write(partial(self._received[input], t, made), deadline)
+            return made
+
+        late = self._late.setdefault(input, [])
+        if isinstance(budgets, LateBudgets):
+            frame._budgets = LateBudgets(list(budgets), written)
+            late.append(frame._budgets)
+            return
+        while late:
+            dict(late[0])
+            del late[0]
+        written(deadline)
 
     def _write(self, write: Callable[[], None], deadline: float = inf) -> None:
         with _writing(self._root, deadline):
@@ -198,7 +233,7 @@ class ReplayLink(Link):
         root: Path,
         component: str,
         rank: int | None,
-        register: Callable[[ComponentSpec], Registration],
+        register: Callable[[ComponentSpec], tuple[Registration, Mapping[str, Grid]]],
     ) -> None:
         label = read_label(root)
         if component != label.component:
@@ -206,7 +241,8 @@ class ReplayLink(Link):
         self.run, self.spec = label.run, label.run.components[component]
         self.folder, self.component = RunFolder(root), component
         self.rank = _any_rank(component) if rank is None else rank
-        registration = register(self.spec)
+        self._seat = Seat(self.rank, launched_processes(rank), rank is None)
+        registration, self._grids = register(self.spec)
         self.cell_shapes = {name: share.places.shape for name, share in registration.grids.items()}
         self.couplings, self._shares = gets_of(self.run.components, component), registration.grids
         self._inputs = {name: self._playback(root, each) for name, each in self.couplings.items()}
@@ -233,9 +269,14 @@ class ReplayLink(Link):
 
     def _playback(self, root: Path, coupling: Coupling) -> Playback:
         share = self._shares[coupling.input.grid]
+        playback: Playback
         if isinstance(coupling, MergedCoupling):
-            return MergedPlayback(root, coupling, share, self.rank)
-        return Playback(root, coupling, share, self.rank)
+            playback = MergedPlayback(root, coupling, share, self.rank)
+        else:
+            playback = Playback(root, coupling, share, self.rank)
+        if coupling.input.budget and (grid := self._grids.get(coupling.input.grid)):
+            playback.repeated = RepeatedCells.find(root, coupling, share, grid, self._seat)
+        return playback
 
     def _before_edits(self, input: str, time: int) -> Playback | None:
         found = None
