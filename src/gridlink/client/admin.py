@@ -227,9 +227,10 @@ def begin_job(folder: RunFolder, length: Interval, alone: bool, timeout: float) 
 
 def tell(
     folder: RunFolder, word: m.Relaunch | m.Exited, timeout: float, via: BrokerInfo | None = None
-) -> None:
+) -> m.Spared:
     """Return once the coordinator has recorded what a supervisor says of its ranks."""
-    _ask(folder, word, timeout, via)
+    reply = _ask(folder, word, timeout, via)
+    return reply if isinstance(reply, m.Spared) else m.Spared(reply.ticket)
 
 
 def restarts(

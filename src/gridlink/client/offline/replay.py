@@ -367,8 +367,13 @@ class ReplayLink(Link):
     def _leave(self) -> None:
         self.close()
 
+    @property
+    def detached(self) -> bool:
+        return self._detached
+
     def detach(self) -> None:
         """A recording is kept in any case."""
+        self._detached = True
 
     def explain(self, reason: str) -> None:
         """Nobody waits for a replay."""

@@ -32,6 +32,16 @@ class Relaunch(Request):
     number: int = 0
     job: list[str] = []
     """As a job begins: the components that it starts, on any machine."""
+    sound: dict[str, list[int]] = {}
+    """Those of the ranks whose tasks still run, or have ended well. They may be spared."""
+    whole: list[str] = []
+    """The components whose ranks share one launcher, and so are spared all together or not."""
+
+
+class Spared(Reply):
+    """The answer to `Relaunch`: the ranks that have left the run, and neither end nor start."""
+
+    ranks: dict[str, set[int]] = {}
 
 
 class Exited(Request):
