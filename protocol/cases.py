@@ -85,6 +85,11 @@ CASES = [
     Case("changeover", "half_planned", "HALF_PLANNED=true"),
     # Losing both holders
     Case("both_lost", "both_lost", "FAULTS=4"),
+    Case("both_lost", "both_lost_synced", "SYNCED=true"),
+    Case("both_lost", "both_lost_rewinding", "REWINDS=true"),
+    Case("both_lost", "both_lost_synced_and_rewinding", "SYNCED=true REWINDS=true"),
+    flaw("both_lost", "no_rewind", LOST, "SYNCED=true REWINDS=true"),
+    flaw("both_lost", "shared_folder", LOST, "SYNCED=true"),
     flaw("both_lost", "replace_the_silent", LOST),
     flaw("both_lost", "roll_back_early", LOST),
     flaw("both_lost", "no_fence", LOST),
