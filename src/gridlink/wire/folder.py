@@ -122,6 +122,8 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
     """If it can be given a seat in the run's own etcd."""
     command: str = ""
     """Random, and the same in all the lives that one `gridlink broker --seeds` starts."""
+    heir: int = 0
+    """The number of the folder of its disk that it writes in: see `heirs.py`."""
 
     @property
     def holder(self) -> Holder:

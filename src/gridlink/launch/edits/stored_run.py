@@ -40,6 +40,7 @@ from gridlink.plan.footprint import footprint, is_sound
 from gridlink.plan.registration import Registration, has_same_cells
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.vectors_and_totals import plan_name, stored_revisions, todays_revision
+from gridlink.wire import heirs
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
 from gridlink.wire.carryover import ComponentCarryover, RankCarryover, load, load_component
@@ -55,7 +56,7 @@ def was_copied(folder: RunFolder, *others: Path) -> bool:
     """
     if (home := folder.manifest().home) and home.inode != folder.path.stat().st_ino:
         return True
-    files = *others, *folder.data_dir("").glob("*/*.shard")
+    files = *others, *heirs.shard_files(folder.data_dir(""))
     return all(found.st_ctime_ns > found.st_mtime_ns for found in (file.stat() for file in files))
 
 
@@ -194,7 +195,7 @@ class StoredRun:
         """The data folder, shard and state of each readable copy, with the newest last."""
         found = []
         for path in sorted(self.folder.data_dir("").glob("*/")):
-            for shard, files in (disk := FolderDisk(path)).files().items():
+            for shard, files in (disk := FolderDisk(heirs.newest(path))).files().items():
                 with suppress(OSError):
                     if shard in self.view.placements and (log := read_log(disk, shard, files)):
                         found.append((path, shard, log[-1].state))
@@ -472,7 +473,8 @@ class StoredRun:
         raise failure
 
     def _listed(self) -> list[tuple[FolderDisk, dict[str, dict[int, int]]]]:
-        disks = [FolderDisk(path) for path in sorted(self.folder.data_dir("").glob("*/"))]
+        paths = sorted(self.folder.data_dir("").glob("*/"))
+        disks = [FolderDisk(heirs.newest(path)) for path in paths]
         return [(disk, disk.files()) for disk in disks]
 
     def _logs(
