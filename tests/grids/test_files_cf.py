@@ -484,3 +484,20 @@ def test_true_centres_beside_rotated_axes_get_the_exact_corners(read):
     np.testing.assert_array_equal(read(both).lon, exact.lon)
     moved = read(both | {"lon": ("rlat rlon", lon + 5, EAST)})
     np.testing.assert_allclose(moved.lon.mean(axis=1), lon.ravel() + 5, atol=0.05)
+
+
+def test_cells_inferred_from_centres_keep_the_total_area_though_not_each_cells(tmp_path):
+    """Rows that are alternately low and high have the centres of equal rows."""
+    edges = np.arange(0.0, 28, 4) + (-1) ** np.arange(7)
+    lon_nodes = 8 + 4 * np.arange(7.0) + 0.01 * np.arange(7)[:, None]
+    lon, lat = quads(lon_nodes), quads(edges[:, None] + 0 * lon_nodes)
+    variables = {
+        "lon": ("y x", lon.mean(-1), EAST | {"bounds": "lon_bnds"}),
+        "lat": ("y x", lat.mean(-1), NORTH | {"bounds": "lat_bnds"}),
+        "lon_bnds": ("y x corner", lon),
+        "lat_bnds": ("y x corner", lat),
+    }
+    path = write(tmp_path / "rows.nc", variables)
+    given, inferred = Grid.from_file(path).area, Grid.from_file(path, bounds=False).area
+    assert np.allclose(given[::2] / inferred[::2], 0.5, rtol=0.02)
+    assert inferred.sum() == pytest.approx(given.sum(), rel=0.01)
