@@ -93,8 +93,8 @@ def lay_out(place, shift=0):
     write(place / "holed.nc", lon=("lon", np.arange(15, 360, 30)), lat=("lat", rows))
 
 
-def job(place, days):
-    command = [sys.executable, "-m", "gridlink", "run", "run.toml", "--dir", "run"]
+def job(place, days, *options):
+    command = [sys.executable, "-m", "gridlink", "run", "run.toml", "--dir", "run", *options]
     env = os.environ | {"DAYS": str(days)}
     return subprocess.run(command, cwd=place, env=env, capture_output=True, text=True, timeout=120)
 

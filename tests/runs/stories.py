@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import gridlink
-from tests.harness import PATIENCE, wait_until
+from tests.harness import PATIENCE, cli, wait_until
 
 
 def globe(columns, rows, mask=None, west=0.0):
@@ -74,6 +74,12 @@ def exchange(ocean, air, *times, cells=INDEX):
     for t in times:
         put(ocean, t, cells=cells)
         read(air, t, cells=cells)
+
+
+def keep_old_grid(run):
+    """Start the run's brokers, unless they run, and accept a grid that an earlier release made."""
+    done = cli("up", run.file, "--dir", run.dir, "--keep-old-grid")
+    assert done.returncode == 0, done.stderr
 
 
 class Pending(Future):

@@ -5,7 +5,7 @@ import pytest
 
 from gridlink import ConfigError, Grid
 from tests.plan.test_halos_that_differ import CELLS, HALO, LAT, LON, UNFILLED
-from tests.runs.stories import model
+from tests.runs.stories import keep_old_grid, model
 
 
 @pytest.mark.parametrize("extra", [{"mask": ~HALO}, {"angle": UNFILLED["angle"]}])
@@ -17,7 +17,7 @@ def test_a_run_that_was_begun_so_goes_on_and_warns(story, caplog, extra):
     for t, grid in (0, begun), (10, given):
         with run.join("ocean", grid=grid, cells=CELLS, halo=HALO) as link:
             link.put("out", t, {"x": np.ones(CELLS.shape)})
-        run.down(), run.up()
+        run.down(), keep_old_grid(run)
     assert "as Gridlink 0.4.0 made it" in caplog.text
 
 
@@ -36,7 +36,7 @@ def test_so_does_one_that_joins_without_its_halo(story, caplog):
         for link in links:
             link.put("out", t, {"x": np.ones(12)})
             link.close()
-        run.down(), run.up()
+        run.down(), keep_old_grid(run)
     assert "as Gridlink 0.4.0 made it" in caplog.text
 
 

@@ -14,6 +14,7 @@ import xarray
 import gridlink
 from tests.harness import Run, gridlink_command
 from tests.runs import stored
+from tests.runs.stories import keep_old_grid
 
 DAY = 86400
 TEXT = """
@@ -69,7 +70,7 @@ def resumed(start_run):
 
 
 def test_they_go_on_with_their_grids_and_say_so(start_run, monkeypatch, caplog):
-    run = resumed(start_run)
+    keep_old_grid(run := resumed(start_run))
     assert "as Gridlink 0.3.0 made it" in force(run, "3d", "--origin", "2030-01-01")
     for variable, first in (("GRIDLINK_RECORD", 1), ("GRIDLINK_REPLAY", 0)):
         monkeypatch.setenv(variable, str(run.dir / "recording"))

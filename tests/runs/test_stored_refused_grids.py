@@ -19,7 +19,7 @@ def unpacked(place, **options):
 
 def test_the_next_job_gets_the_frames_that_0_3_0_gave(tmp_path):
     unpacked(tmp_path)
-    done = job(tmp_path, 4)
+    done = job(tmp_path, 4, "--keep-old-grid")
     assert done.returncode == 0, done.stdout + done.stderr
     for name in (f"{model}-{day}.npy" for model in NAMED | IN_CODE for day in (2, 3)):
         ours, theirs = (np.load(tmp_path / each / name) for each in ("frames", "expected"))
@@ -40,7 +40,7 @@ def test_the_next_job_gets_the_frames_that_0_3_0_gave(tmp_path):
 
 def test_a_refused_file_that_has_changed_since_stays_refused(tmp_path):
     unpacked(tmp_path, shift=1)
-    done = job(tmp_path, 4)
+    done = job(tmp_path, 4, "--keep-old-grid")
     assert done.returncode == 1 and 'the axis "lat" jumps' in done.stdout + done.stderr
     assert not [*(tmp_path / "frames").glob("holed*"), *(tmp_path / "frames").glob("coded*")]
 

@@ -15,9 +15,8 @@ import pytest
 import gridlink
 from tests.grids.gridfiles import EAST, NORTH, SEA, sheared, write
 from tests.harness import Run, cli, gridlink_command
-from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import stored
-from tests.runs.stories import globe
+from tests.runs.stories import globe, keep_old_grid
 
 TEXT = """
 [components.ocean]
@@ -144,11 +143,15 @@ def test_edges_past_a_turn_go_on(run):
     assert "land.in goes on as Gridlink 0.4.0 began it" in logged(run)
 
 
-@open_bug("values2/11")
-def test_edges_past_a_turn_can_be_corrected(run):
-    edges = np.linspace(0, 360, len(PAST_A_TURN[0]))
-    found = outcome(run.join, "land", grid=gridlink.Grid.rectilinear(edges, [-90, 90]))
-    promised(not isinstance(found, gridlink.ConfigError), found)
+def test_new_steps_on_edges_past_a_turn_need_the_users_word(run):
+    with run.join("land", grid=gridlink.Grid.rectilinear(*PAST_A_TURN)) as link:
+        link.get("in", 1, timeout=60)
+        with pytest.raises(gridlink.ConfigError, match=r"overlap its first.*--keep-old-grid"):
+            link.get("in", 2, timeout=60)
+        keep_old_grid(run)
+        with run.join("sun", grid=globe(8, 4)) as sun:
+            sun.put("out", 2, {"x": np.full((4, 8), 2.0)})
+        np.testing.assert_allclose(link.get("in", 2, timeout=60)["x"].filled(0), 2)
 
 
 def test_edges_past_a_turn_go_on_after_a_gain(run):
@@ -224,21 +227,32 @@ def test_a_history_file_that_is_unclear_as_cf_goes_on(run):
             assert link.next_time("out") == 1
 
 
-def test_a_stand_in_whose_vectors_name_an_angle_goes_on(run):
-    assert "as Gridlink 0.4.0 made it" in wind(run, "3h", "--origin", "2031-01-01")
+def test_a_new_put_on_a_misread_grid_is_refused_and_a_replay_is_not(run):
+    with run.join("shelf") as link:
+        link.put("out", 0, {"x": np.ones(SEA.shape)})
+        with pytest.raises(gridlink.ConfigError, match=r"0\.4\.0 made it.*--keep-old-grid"):
+            link.put("out", 1, {"x": np.ones(SEA.shape)})
+        assert link.next_time("out") == 1
 
 
-@open_bug("K16")
-def test_its_later_vectors_are_turned_by_that_angle(run):
+def test_the_users_word_holds_for_later_jobs(run):
+    keep_old_grid(run)
+    for t in 1, 2:
+        run.down()
+        with run.up().join("shelf") as link:
+            link.put("out", t, {"x": np.ones(SEA.shape)})
+            assert link.next_time("out") == t + 1
+
+
+def test_a_stand_in_whose_vectors_name_an_angle_goes_on_only_at_the_users_word(run):
+    """0.4.0 took the components for east and north, and the run keeps to that."""
+    keep_old_grid(run)
     with gridlink.attach(
         "guest", {"in": {"from": "wind.out"}}, grid=globe(4, 2), run=run.dir
     ) as link:
         t = link.next_time("in")
-        wind(run, "3h", "--origin", "2031-01-01")
-        east = link.get("in", t, timeout=60)["u"][1, 1]
-    turned = np.cos(np.pi / 6) - np.sin(np.pi / 6)
-    assert np.isclose(east, [1, turned]).any()
-    promised(np.isclose(east, turned), "they are taken for east and north")
+        assert "as Gridlink 0.4.0 made it" in wind(run, "3h", "--origin", "2031-01-01")
+        assert link.get("in", t, timeout=60)["u"][1, 1] == pytest.approx(1)
 
 
 if __name__ == "__main__":

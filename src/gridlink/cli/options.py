@@ -27,6 +27,12 @@ Remask = Annotated[
 Redecompose = Annotated[
     bool, typer.Option("--redecompose", help="Resume a stopped run whose ranks have other cells.")
 ]
+KeepOldGrid = Annotated[
+    bool,
+    typer.Option(
+        "--keep-old-grid", help="Make new steps on a grid that an earlier release got wrong."
+    ),
+]
 Restarts = Annotated[
     int, typer.Option(min=0, help="How often one rank may be restarted between checkpoints.")
 ]

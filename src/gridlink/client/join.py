@@ -34,6 +34,7 @@ from gridlink.client.net.discovery import (
 from gridlink.client.net.poller import Poller
 from gridlink.client.net.session import Session
 from gridlink.client.offline.initial_budgets import AllCells, cells_of_all_ranks
+from gridlink.client.old_grids import warn_of_old_grids
 from gridlink.client.putting.output import Output
 from gridlink.config.coupling import BetweenCoupling, Coupling, MergedCoupling, gets_of
 from gridlink.config.cuts import ending_at
@@ -163,14 +164,11 @@ def _as_stored(
     with deferring_refusals():
         grids = _grids(spec, _grid_names(spec), given)
     refusal = None
-    for kept, tell in stored_forms(folder, component, grids, is_sound):
+    for kept in stored_forms(folder, component, grids, is_sound):
         try:
-            link = live(kept)
+            return live(kept)
         except ConfigError as error:
             refusal = refusal or error
-        else:
-            tell(component, link.rank, grids, kept)
-            return link
     if refusal:
         raise refusal from None  # The grid was the run's, so this says what else is wrong.
     return None
@@ -189,7 +187,7 @@ def _as_recorded(
             with deferring_refusals():
                 grids = _grids(spec, _grid_names(spec), given)
             link = replay(kept := reading.as_begun(grids, lambda _: True, has_joined=True))
-            reading.tell(component, link.rank, grids, kept)
+            warn_of_old_grids(component, link.rank, kept)
             return link
     return None
 
@@ -303,6 +301,8 @@ def enter(
         if isinstance(error, GridlinkError):
             error.args = (f"{component} rank {rank}: join(): {error}",)
         raise
+
+    session.old_grid = warn_of_old_grids(component, rank, grids)
 
     def opened(kind: type[AnInput], coupling: Coupling) -> AnInput:
         word = read_word(spec.inputs, coupling.name)

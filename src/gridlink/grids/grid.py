@@ -72,6 +72,8 @@ class Grid:
         """The file and options by which it can be made again, if any."""
         self.refusal = ""
         """Why only a run that was begun on this grid may join with it, if that is so."""
+        self.fault = ""
+        """What is wrong with it, if it was made as an earlier release wrongly made it."""
         self._copies: Copies | None = None
         self._mapped: Mapped | None = None
         """If the arrays lie in the run's copy, `_mend` must come before any read of them."""

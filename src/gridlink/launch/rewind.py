@@ -6,6 +6,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from gridlink.client import admin
+from gridlink.client.old_grids import accept_old_grids, are_old_grids_accepted
 from gridlink.cluster.rewinding import account, choose_cut, earlier_cuts, refuse_lost
 from gridlink.errors import ConfigError
 from gridlink.launch import local, locks, map_digests
@@ -116,6 +117,8 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
             run = Edit(source.view.spec, source, Joins()).write(draft, keeps_earlier=False)
             draft.create(replace(manifest, run=run, seeds=[]))
             map_digests.copy(source.folder, draft)
+            if are_old_grids_accepted(parent):
+                accept_old_grids(draft)
             for note in parent.path.glob("*.origin"):  # A stand-in's time 0.
                 write_whole(draft.path / note.name, note.read_bytes(), 0o666)
             widening.copy_misses(parent.path, draft.path)

@@ -17,7 +17,6 @@ from gridlink.grids.grid import Grid, refused_file
 from gridlink.grids.readings import EVERYWHERE, Steps, replaced, replacing
 from gridlink.upgrade import grid_steps
 
-log = logging.getLogger(__name__)
 Grids = Mapping[str, Grid]
 
 
@@ -38,6 +37,8 @@ class Reading(NamedTuple):
                     earlier.standing_copy = "first, unchecked" if has_joined else "first"
                 is_other = earlier.digest != grid.digest or earlier.standing_copy != "owned"
                 if (grid.refusal or is_other) and not earlier.refusal and is_stored(earlier.digest):
+                    fault = self.fault(grid.refusal)
+                    earlier.fault = "" if not fault or _is_alike(grid, earlier) else fault
                     kept[name] = earlier
         return kept
 
@@ -52,23 +53,22 @@ class Reading(NamedTuple):
                 vars(earlier).pop(cached, None)
         return earlier
 
-    def tell(self, component: str, rank: int, given: Grids, kept: Grids) -> None:
-        """Round-off is not worth a warning."""
-        for name, grid in given.items():
-            is_alike = kept[name].standing_copy == grid.standing_copy and not grid.refusal
-            if kept[name] is grid or (rank and grid.held is None):
-                continue
-            if not (is_alike and grid.with_bits_of(kept[name].cells(), "")):
-                return self.warn(component, grid.refusal)
+    def fault(self, refusal: str = "") -> str:
+        """What is wrong with a grid that it makes otherwise than today. Round-off is no fault."""
+        if self is OF_0_5:
+            return ""
+        today = f"refuse it: {refusal}" if refusal else "correct its cells, angles or mask."
+        return f"goes on with its grid as Gridlink {self.release} made it. A new run would {today}"
 
-    def warn(self, component: str, refusal: str = "") -> None:
-        if self is not OF_0_5:
-            log.warning(
-                "%s goes on with its grid as Gridlink %s made it. A new run would %s",
-                component,
-                self.release,
-                f"refuse it: {refusal}" if refusal else "correct its cells, angles or mask.",
-            )
+    def warn(self, component: str) -> None:
+        if fault := self.fault():
+            logging.getLogger(__name__).warning("%s %s", component, fault)
+
+
+def _is_alike(grid: Grid, earlier: Grid) -> bool:
+    """Whether the two differ only by round-off."""
+    is_same_kind = earlier.standing_copy == grid.standing_copy and not grid.refusal
+    return is_same_kind and grid.with_bits_of(earlier.cells(), "") is not None
 
 
 OF_0_3 = Reading("0.3.0", grid_steps.OF_0_3)

@@ -3,7 +3,7 @@ from typing import Annotated
 
 import typer
 
-from gridlink.cli.options import Folder, JobLength, Quiet, Restarts, RunFile
+from gridlink.cli.options import Folder, JobLength, KeepOldGrid, Quiet, Restarts, RunFile
 
 
 def command(
@@ -51,12 +51,14 @@ def command(
         ),
     ] = "",
     job_length: JobLength = None,
+    keep_old_grid: KeepOldGrid = False,
     restarts: Restarts = 5,
     quiet: Quiet = False,
 ) -> None:
     """Run one broker in the foreground, for a launcher that runs one on each machine."""
     import socket
 
+    from gridlink.client.old_grids import accept_old_grids
     from gridlink.cluster.stopping import REPEATABLE
     from gridlink.config.runfile import load
     from gridlink.errors import GridlinkError
@@ -98,6 +100,8 @@ def command(
     if addresses and not name and share != SPARE:
         broker_setup.refuse_new_host_name(place, config.name)
     config = broker_setup.settle(run, place, config, addresses, token_file, bool(machine))
+    if keep_old_grid:
+        accept_old_grids(place)
     if config.seed is not None:
         tell_of_syncing(run)
 

@@ -6,6 +6,7 @@ import typer
 from gridlink.cli.options import (
     BrokerCount,
     JobLength,
+    KeepOldGrid,
     Quiet,
     Redecompose,
     Remask,
@@ -32,6 +33,7 @@ def command(
     simulate_machines: SimulateMachines = False,
     redecompose: Redecompose = False,
     remask: Remask = False,
+    keep_old_grid: KeepOldGrid = False,
     restarts: Restarts = 5,
     quiet: Quiet = False,
     stop_before: Annotated[
@@ -88,6 +90,7 @@ def command(
     from gridlink.apps.monitor.history import recording
     from gridlink.cli.abandoned_files import taking_back
     from gridlink.cli.own_grids import refuse_other_grids
+    from gridlink.client.old_grids import accept_old_grids
     from gridlink.config.quantities import wall_duration
     from gridlink.launch import supervisor
     from gridlink.launch.crash_report import RunFailed
@@ -115,6 +118,8 @@ def command(
     under_slurm = not (local or brokers or simulate_machines) and in_allocation()
     run = native or described.rehearse(place, restarts > 0, under_slurm)
     refuse_other_grids(run, place, run_file.parent, remask)
+    if keep_old_grid:
+        accept_old_grids(place)
 
     def job(redecompose: bool, remask: bool, repeatable: bool) -> int:
         launcher: Launcher

@@ -1,6 +1,14 @@
 import typer
 
-from gridlink.cli.options import BrokerCount, Folder, Redecompose, Remask, RunFile, SimulateMachines
+from gridlink.cli.options import (
+    BrokerCount,
+    Folder,
+    KeepOldGrid,
+    Redecompose,
+    Remask,
+    RunFile,
+    SimulateMachines,
+)
 
 
 def command(
@@ -10,10 +18,12 @@ def command(
     simulate_machines: SimulateMachines = False,
     redecompose: Redecompose = False,
     remask: Remask = False,
+    keep_old_grid: KeepOldGrid = False,
 ) -> None:
     """Start a run's brokers in the background, or those that are missing, and resume its data."""
     import shlex
 
+    from gridlink.client.old_grids import accept_old_grids
     from gridlink.config.runfile import load
     from gridlink.launch.local import up
     from gridlink.plan.vectors_and_totals import why_no_shares
@@ -21,6 +31,8 @@ def command(
 
     run, place = load(run_file, why_no_shares), RunFolder(folder)
     place.hold()
+    if keep_old_grid:
+        accept_old_grids(place)
     up(run, place, brokers, simulate_machines, redecompose, remask)
     typer.echo(f"{len(place.manifest().local)} brokers serve {run_file}. For the models:")
     typer.echo(f"export GRIDLINK_RUN={shlex.quote(str(place.path))}")

@@ -75,6 +75,7 @@ class Input:
         cursor = self.cursor
         return bool(
             self.source
+            and not self._session.old_grid
             and cursor.noted_in
             and cursor.noted_in is self._session.segment
             and (cursor.next or 0) >= cursor.offered
@@ -269,7 +270,8 @@ class Input:
     def _take_schedule(self, schedule: RankSchedule) -> None:
         part = schedule.part
         if part.fault:
-            log.warning("%s %s", self.coupling.key, part.fault)
+            self._session.old_grid = f"{self.coupling.key} {part.fault}"
+            log.warning("%s", self._session.old_grid)
         self._served = schedule.reads
         self.has_sources = schedule.will_have_sources or any(each.size for each in part.finishes)
         self._finishes = part.finishes

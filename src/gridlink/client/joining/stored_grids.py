@@ -16,13 +16,11 @@ from gridlink.wire.carryover import COMPONENT_FILE, ComponentCarryover, RankCarr
 from gridlink.wire.folder import RunFolder
 
 Grids = Mapping[str, Grid]
-Tell = Callable[[str, int, Grids, Grids], None]
-"""Warns a component's rank, given its grids and those that it has joined with in their place."""
 
 
 def stored_forms(
     folder: RunFolder, component: str, given: Grids, is_sound: Callable[[], bool]
-) -> Iterator[tuple[Grids, Tell]]:
+) -> Iterator[Grids]:
     """What else to join with, for a rank that was refused. Its own mistakes need no broker."""
     from gridlink.upgrade.grids import readings
 
@@ -30,9 +28,9 @@ def stored_forms(
     is_whole = any(grid.has_copies for grid in given.values()) and has_joined(folder, component)
     for reading in readings(folder.manifest().has_unchecked_grids):
         if (kept := reading.as_begun(given, lambda each: each in digests(), is_whole)) != given:
-            yield kept, reading.tell
+            yield kept
     if given and is_sound() and (kept := _with_stored_bits(folder, component, given)) != given:
-        yield kept, lambda *_: None
+        yield kept
 
 
 def _with_stored_bits(folder: RunFolder, component: str, given: Grids) -> Grids:
@@ -59,7 +57,6 @@ def kept_grids(folder: RunFolder, component: str, rank: int, given: Grids) -> Gr
     for reading in [UNCHECKED] * unchecked + [BY_THE_PROCESSOR] if digests else ():
         others = {name: g for name, g in kept.items() if g.refusal or g.digest not in digests}
         kept |= reading.as_begun(others, digests.__contains__, has_joined=False)
-        reading.tell(component, rank, others, kept)
     if refusal := max(each.refusal for each in kept.values()):
         raise ConfigError(refusal)
     return kept

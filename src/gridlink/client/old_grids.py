@@ -1,0 +1,86 @@
+"""Holds a run that began on a wrong grid at its saved steps, until the user accepts that grid.
+
+Such a run cannot be corrected, since its steps and restart files are on the wrong grid.
+"""
+
+import logging
+from collections.abc import Mapping
+from functools import cached_property
+
+from gridlink.client.net.session import Session
+from gridlink.config.coupling import Coupling
+from gridlink.errors import ConfigError
+from gridlink.grids.grid import Grid
+from gridlink.util.durable import write_whole
+from gridlink.wire.folder import RunFolder
+
+log = logging.getLogger(__name__)
+
+_ACCEPTED = "keeps-old-grids"
+"""This file in the run's folder records that the user has accepted the run's grids."""
+
+
+def warn_of_old_grids(component: str, rank: int, grids: Mapping[str, Grid]) -> str:
+    """Log what is wrong with the rank's grids, if anything is, and return it.
+
+    Of ranks that each hold the whole grid, only the first logs it.
+    """
+    for grid in grids.values():
+        if grid.fault:
+            if rank == 0 or grid.held is not None:
+                log.warning("%s %s", component, grid.fault)
+            return f"{component} {grid.fault}"
+    return ""
+
+
+def accept_old_grids(folder: RunFolder) -> None:
+    """Let the run make new steps from now on. A new run has no old grid, and needs no record."""
+    if folder.manifest_file.exists():
+        folder.secure()
+        write_whole(folder.path / _ACCEPTED, b"")
+
+
+def are_old_grids_accepted(folder: RunFolder) -> bool:
+    return (folder.path / _ACCEPTED).exists()
+
+
+class OldGridLimit:
+    """Refuses the calls that would take a rank with a wrong grid past the saved steps."""
+
+    def __init__(self, folder: RunFolder, session: Session) -> None:
+        self._folder, self._session = folder, session
+
+    def check_put(self, time: int, first_unsaved: int) -> None:
+        if not self._is_lifted() and time >= first_unsaved:
+            self._refuse()
+
+    def check_get(self, coupling: Coupling, time: int) -> None:
+        for part in () if self._is_lifted() else coupling.each_part():
+            first_unsaved = self._first_unsaved.get((part.producer, part.input.output), 0)
+            if part.window(time)[1] >= first_unsaved:
+                self._refuse()
+
+    def _is_lifted(self) -> bool:
+        """Whether the user has accepted the grid. If so, no later call is checked."""
+        if are_old_grids_accepted(self._folder):
+            self._session.old_grid = ""
+        return not self._session.old_grid
+
+    @cached_property
+    def _first_unsaved(self) -> dict[tuple[str, str], int]:
+        """By producer and output, the first put that any rank lacked at the first check."""
+        from gridlink.client import admin
+
+        found: dict[tuple[str, str], int] = {}
+        for rank in admin.status(self._folder, self._session.patience).ranks:
+            for output, time in rank.outputs.items():
+                key = rank.component, output
+                found[key] = min(time, found.get(key, time))
+        return found
+
+    def _refuse(self) -> None:
+        raise ConfigError(
+            f"{self._session.old_grid.rstrip('.')}. Its saved steps can be read. To make new "
+            "steps on that grid, give --keep-old-grid once to `gridlink run`, `up` or `broker`. "
+            "Otherwise begin a new run."
+        )
