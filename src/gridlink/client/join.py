@@ -2,7 +2,7 @@
 
 import os
 import socket
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from functools import cache, partial
@@ -45,6 +45,7 @@ from gridlink.errors import ConfigError, GridlinkError, PeerLost, StepReleased
 from gridlink.grids.grid import Grid
 from gridlink.grids.mapped import for_run
 from gridlink.plan import codec
+from gridlink.plan.losses.question import searched_grids
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import Registration, grid_label, register
 from gridlink.util import signals
@@ -245,7 +246,8 @@ def enter(
     run = locator.manifest.run
     try:
         with for_run(locator.folder.path):
-            registration, grids = _register(spec, grid, cells, halo, rank)
+            searched = searched_grids({**run.components, component: spec}, component)
+            registration, grids = _register(spec, grid, cells, halo, rank, searched)
         make_link: Callable[..., Link] = Link
         if recording := "" if guest else os.environ.get(RECORD):
             from gridlink.client.offline.replay import claim_recording, recorder
@@ -361,14 +363,19 @@ def _await_start(session: Session, patience: float) -> dict[str, int]:
 
 
 def _register(
-    spec: ComponentSpec, grid: Grids, cells: Cells, halo: Cells, rank: int
+    spec: ComponentSpec,
+    grid: Grids,
+    cells: Cells,
+    halo: Cells,
+    rank: int,
+    searched: Container[str] = (),
 ) -> tuple[Registration, dict[str, Grid]]:
     names = _grid_names(spec)
     grids = _grids(spec, names, grid)
     if refusal := max((each.refusal for each in grids.values()), default=""):
         raise ConfigError(refusal)
     shares = _by_grid(cells, names), _by_grid(halo, names)
-    return register(spec, grids, *shares, rank, discards=_role.get() == "stand-in"), grids
+    return register(spec, grids, *shares, rank, _role.get() == "stand-in", searched), grids
 
 
 def _grid_names(spec: ComponentSpec) -> set[str]:

@@ -74,6 +74,8 @@ class Grid:
         """Why only a run that was begun on this grid may join with it, if that is so."""
         self.fault = ""
         """What is wrong with it, if it was made as an earlier release wrongly made it."""
+        self.is_region = False
+        """Whether its mask also cuts a region out of a larger grid, and so is no coast."""
         self._copies: Copies | None = None
         self._mapped: Mapped | None = None
         """If the arrays lie in the run's copy, `_mend` must come before any read of them."""

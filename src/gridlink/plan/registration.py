@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import pairwise
 
@@ -68,6 +68,8 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
     """The grid's, if it has one of its own and an input goes by the model's areas."""
     discards: bool | UnsetType = UNSET
     """True if an input goes by the model's areas, but a stand-in throws its reads away."""
+    land: Cells | UnsetType = UNSET
+    """The masked cells on which this rank's shard looks for lost totals, if not the rank's own."""
 
     @cached_property
     def owned(self) -> Bools:
@@ -98,7 +100,7 @@ class LocalCells(Struct, frozen=True, eq=False, dict=True, kw_only=True):
     def as_given(self) -> "LocalCells":
         """Without what `register` adds for the run file's outputs and budgets."""
         bare = structs.replace(self, first=None, expected=None, mask_bits=b"", around=None)
-        return structs.replace(bare, repeats=None, radius=UNSET, discards=UNSET)
+        return structs.replace(bare, repeats=None, radius=UNSET, discards=UNSET, land=UNSET)
 
     def all_unmasked(self) -> Ints:
         most = math.prod(self.cells.shape) // 8 + 1
@@ -159,7 +161,9 @@ def register(
     halo: Mapping[str, ArrayLike | None],
     rank: int = 0,
     discards: bool = False,
+    searched: Container[str] = (),
 ) -> Registration:
+    """`searched` are the grids of the inputs that are to be searched for strays."""
     shares = {}
     written = {output.grid for output in spec.outputs.values()}
     for name in sorted(written | {read.grid for read in spec.inputs.values()}):
@@ -179,6 +183,8 @@ def register(
         if any(read.grid == name and read.areas == "model" for read in spec.inputs.values()):
             radius = UNSET if grid.radius == EARTH_RADIUS else grid.radius
             share = structs.replace(share, radius=radius, discards=discards or UNSET)
+        if name in searched and not share.partial:
+            share = structs.replace(share, land=_share_of_land(grid, rank, spec.ranks))
         shares[name] = share
     return Registration(shares)
 
@@ -236,6 +242,14 @@ def _share(grid: Grid, cells: ArrayLike | None, halo: ArrayLike | None) -> Local
     return LocalCells(
         digest=grid.digest, cells=own, places=places, halo=flags, partial=grid.held is not None
     )
+
+
+def _share_of_land(grid: Grid, rank: int, ranks: int) -> Cells:
+    """Many models give land to no rank. So each rank takes the masked cells of one run of them."""
+    bits = grid.packed_mask()
+    first, end = (len(bits) * each // ranks for each in (rank, rank + 1))
+    masked = 8 * first + np.flatnonzero(np.unpackbits(~bits[first:end]))
+    return grid.cells(masked[(masked < grid.size) & (not grid.is_region)])
 
 
 def _as_source(share: LocalCells, grid: Grid) -> LocalCells:

@@ -49,9 +49,11 @@ def within(grid: Grid, box: Box) -> Grid:
     mask, area = exists[index], part(cells.model_area)
     if not grid.is_rectilinear:
         corners, centres = (cells.lon[index], cells.lat[index]), (lon[index], lat[index])
-        return Grid.polygons(
+        region = Grid.polygons(
             *corners, mask, centres=centres, model_area=area, parallels=grid.parallels
         )
+        region.is_region = True
+        return region
     rows, columns = index[:, 0] // grid.shape[1], index[0] % grid.shape[1]
     along = np.unwrap(lon[index[0]], period=360) if columns[0] > columns[-1] else lon[index[0]]
     turns = 360 * np.round((along - lon[index[0]]) / 360)
