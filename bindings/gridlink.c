@@ -247,6 +247,10 @@ static gridlink_status drop_if_ended(gridlink_link **link, gridlink_status statu
     return status;
 }
 
+gridlink_status gridlink_detached(gridlink_link *link, bool *detached) {
+    return gridlink_call(take_truth, detached, "detached", "(O&)", handle_of, link);
+}
+
 gridlink_status gridlink_detach(gridlink_link *link) {
     return gridlink_call(NULL, NULL, "detach", "(O&)", handle_of, link);
 }

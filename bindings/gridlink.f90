@@ -72,7 +72,7 @@ module gridlink
     generic :: checkpoint => checkpoint_int32, checkpoint_int64
     generic :: attach => attach_one, attach_several
     procedure :: restart_time, end_time, next_time, close, window, budget, has_sources, explain, timing
-    procedure :: detach, repeated, part_fraction, coverage, levels => link_levels
+    procedure :: detach, detached, repeated, part_fraction, coverage, levels => link_levels
     procedure :: abort => link_abort, component => link_component
     procedure :: rank => link_rank, ranks => link_ranks
     procedure, private :: attach_one, attach_several
@@ -346,6 +346,16 @@ contains
     integer, intent(out), optional :: status
     call settle(c_detach(link%handle), status)
   end subroutine
+
+  !> Whether this rank has detached. One that starts again after that must skip its gets.
+  logical function detached(link, status)
+    class(gridlink_link), intent(in) :: link
+    integer, intent(out), optional :: status
+    integer(c_int8_t) :: answer
+    answer = 0
+    call settle(c_detached(link%handle, answer), status)
+    detached = answer /= 0
+  end function
 
   !> Stopping without it counts as a crash.
   subroutine close(link, status)

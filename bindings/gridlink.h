@@ -154,6 +154,8 @@ GRIDLINK_CHECKED gridlink_get(gridlink_link *link, const char *input, int64_t t,
                               const gridlink_field fields[], double timeout);
 /* This rank makes no more gets, in any job, so nothing is kept for it. Close the link as usual. */
 GRIDLINK_CHECKED gridlink_detach(gridlink_link *link);
+/* Whether this rank has detached. One that starts again after that must skip its gets. */
+GRIDLINK_CHECKED gridlink_detached(gridlink_link *link, bool *detached);
 /* Sets *link to NULL on success. Exiting without it counts as a crash. */
 GRIDLINK_CHECKED gridlink_close(gridlink_link **link);
 

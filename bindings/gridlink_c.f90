@@ -170,6 +170,12 @@ module gridlink_c
       real(c_double), value :: timeout
     end function
 
+    integer(c_int) function c_detached(link, detached) bind(c, name="gridlink_detached")
+      import
+      type(c_ptr), value :: link
+      integer(c_int8_t), intent(inout) :: detached
+    end function
+
     integer(c_int) function c_detach(link) bind(c, name="gridlink_detach")
       import
       type(c_ptr), value :: link

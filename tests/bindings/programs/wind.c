@@ -91,7 +91,10 @@ int main(void) {
     gridlink_check(gridlink_timing(link, &spent[0], &spent[1], &spent[2], &spent[3]));
     printf("timing: %g %g %g %g\n", spent[0], spent[1], spent[2], spent[3]);
     gridlink_check(gridlink_explain(link, "thinking"));
+    gridlink_check(gridlink_detached(link, &truths[0]));
     gridlink_check(gridlink_detach(link));
+    gridlink_check(gridlink_detached(link, &truths[1]));
+    if (truths[0] || !truths[1]) return 3;
     gridlink_check(gridlink_abort(&link, "the wind has dropped"));
     return link != NULL;
 }

@@ -233,6 +233,10 @@ def end_time(joined: int) -> int:
     return end
 
 
+def detached(joined: int) -> bool:
+    return _live(joined).link.detached
+
+
 def restart_time(joined: int) -> int:
     return _live(joined).link.restart_time
 

@@ -102,6 +102,8 @@ class Detach(Command):
     closed: bool = False
     unwinding: bool = False
     """As in `Close`. Only the rank's exit can then show that the close was meant."""
+    checkpoint: int = 0
+    """The last that the rank has taken."""
 
 
 class Drain(Command):
@@ -168,6 +170,8 @@ class ExitVerdict(Reply):
     """False if a later survey may show more."""
     awaited: dict[str, list[int]] = {}
     """The ranks that have work left and have not joined, but may while other tasks run."""
+    reading: set[str] = set()
+    """The components of which one of these ranks has reads or a checkpoint left in this job."""
 
 
 class OfferSpare(Request):
