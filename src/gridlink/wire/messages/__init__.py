@@ -10,6 +10,7 @@ from gridlink.wire.messages.calls import *
 from gridlink.wire.messages.calls import Call
 from gridlink.wire.messages.coordination import *
 from gridlink.wire.messages.direct import *
+from gridlink.wire.messages.edge import *
 from gridlink.wire.messages.recovery import *
 from gridlink.wire.messages.replication import *
 from gridlink.wire.messages.requests import *

@@ -49,6 +49,8 @@ class RegisterRankReply(Reply):
     """The rank's last checkpoint, if its component's have gone on without it."""
     detached: bool = False
     """The rank has, for good, while others of its component read on."""
+    launch: int = 0
+    """As in `Join`."""
 
 
 class AttachGuest(Request):
