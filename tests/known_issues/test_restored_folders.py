@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.identity import is_unstarted
 from tests.cluster.seeds import etcd_or_skip
 from tests.known_issues.verdict import open_bug, promised
 from tests.launch.test_folders_name_their_run import _sockets
@@ -39,10 +38,7 @@ def record(path, **changes):
 
 
 def with_the_freed_inode(path):
-    folder = record(path, inode=path.stat().st_ino)
-    if not is_unstarted(path, replace(folder.manifest().home, path=bytes(path.resolve()))):
-        pytest.skip("This file system does not tell an inode's generations apart.")
-    return folder
+    return record(path, inode=path.stat().st_ino)
 
 
 @open_bug("links52/01")

@@ -3,6 +3,7 @@
 import shutil
 import socket
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,8 @@ from msgspec.structs import replace
 
 import gridlink
 from gridlink.client.net.caller import calling
+from gridlink.launch.past import seal_now
+from gridlink.wire import seal
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import UNSTARTED
 from gridlink.wire.messages import GetSeats, Seats
@@ -18,6 +21,7 @@ from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.launch.runs import HOSTS, free_seeds, token_file
 from tests.launch.test_identity_apart import Job, start, stopped
 from tests.launch.test_voters import voters
+from tests.runs import stored
 from tests.runs.stories import GRID, exchange, pair
 
 
@@ -77,19 +81,43 @@ def test_commands_for_a_backup_leave_its_renamed_original_alone(old, elsewhere, 
     assert voters(folder) and all(broker.alive for broker in brokers)
 
 
-def test_a_copy_that_is_given_its_originals_freed_inode_greets_no_run(start_run):
-    """No test can make a file system use an inode again, so the copy's record is given its own."""
+def with_its_inodes_on_record(path):
+    """No test can make a file system use an inode again, so the record is given the new ones."""
+    manifest = (folder := RunFolder(path)).manifest()
+    inodes = (path / manifest.seal.file).stat().st_ino, path.stat().st_ino
+    folder.write_manifest(replace(manifest, seal=replace(manifest.seal, inodes=inodes)))
+    return folder
+
+
+@pytest.mark.parametrize("has_birth_times", [True, False])
+def test_a_copy_that_is_given_its_originals_freed_inodes_greets_no_run(
+    start_run, monkeypatch, has_birth_times
+):
     run = start_run(pair())
     run.down()
-    manifest = run.folder.manifest()
-    assert run.folder.run_id() == manifest.identity.run
-    run.dir.rename(aside := run.path / "aside")
-    shutil.copytree(aside, run.dir, ignore=_sockets)
-    home = replace(manifest.home, inode=run.dir.stat().st_ino)
-    (copy := RunFolder(run.dir)).write_manifest(replace(manifest, home=home))
+    if not has_birth_times:
+        monkeypatch.setattr(seal, "birth_time", lambda _: None)
+    assert run.folder.run_id() == run.folder.manifest().identity.run
+    shutil.copytree(run.dir.rename(run.path / "aside"), run.dir, ignore=_sockets)
+    copy = with_its_inodes_on_record(run.dir)
     assert copy.run_id() == UNSTARTED
+    seal_now(copy)
+    assert copy.is_sealed() and copy.run_id() == UNSTARTED
     run.up()
     assert copy.run_id() == copy.manifest().identity.run
+
+
+def test_nor_does_such_a_copy_of_a_folder_that_has_no_seal(start_run):
+    run = start_run(pair(), up=False)
+    stored.unpack("power_cut_0.7.0.tar.gz", run.dir)
+    manifest = run.folder.manifest()
+    home = replace(manifest.home, inode=run.dir.stat().st_ino)
+    run.folder.write_manifest(replace(manifest, home=home))
+    assert run.folder.run_id() == manifest.identity.run and run.folder.seal_name() == home.nonce
+    time.sleep(0.02)  # File times move in steps of some milliseconds.
+    shutil.copy2(run.folder.manifest_file, run.path / "backup")
+    (run.path / "backup").replace(run.folder.manifest_file)
+    assert run.folder.run_id() == UNSTARTED
 
 
 def test_nor_is_such_a_copy_the_original_of_a_restored_backup(start_run):

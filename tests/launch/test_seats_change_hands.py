@@ -7,6 +7,8 @@ import pytest
 
 import gridlink
 from gridlink.client import admin
+from gridlink.cluster.store.embedded_etcd.seat import read_note
+from gridlink.launch.restoring import mark_restored
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip, lone_etcd
 from tests.harness import PATIENCE, cli, results, wait_until
@@ -163,6 +165,70 @@ def test_two_voters_of_an_undone_job_leave_once_the_restore_is_plain(start_run):
         broker.kill()
     restore(job.run.path / f"disk{index}" for index in range(3))
     assert restart_of(Brokers(job.run, 3)) == (10, 10)
+
+
+def marked(job, *indices):
+    for index in indices:
+        mark_restored(RunFolder(job.run.path / f"disk{index}"))
+    return job
+
+
+def assert_it_leaves(leftover):
+    assert leftover.wait() == 1 and "was restored from a backup" in leftover.output
+
+
+def test_voters_of_an_undone_job_leave_as_soon_as_one_marked_voter_has_come(start_run):
+    job, seeds = marked(restored(start_run, ["m0", "m1"]), 0, 1, 2), free_seeds()
+    first, *leftovers = [start(job.run, seeds, index) for index in (2, 3, 4)]
+    for leftover in leftovers:
+        assert_it_leaves(leftover)
+    start(job.run, seeds, 0)
+    wait_until(lambda: "serving" in first.output)
+    assert restart_of(job) == (10, 10)
+    start(job.run, seeds, 1)  # The others are no longer just restored, and take it for their own.
+    assert voters(job.folder.path) == {"m0", "m1", "m2"}
+
+
+def test_so_do_they_if_the_same_backup_is_restored_a_second_time(start_run):
+    job = Brokers(marked(restored(start_run, []), 0, 1, 2).run, 4)
+    disks = [job.run.path / f"disk{index}" for index in range(3)]
+    job.folder = RunFolder(disks[2])
+    voters(disks[2]), admin.drain(job.folder, "m0"), voters(disks[2], without=["m0"])
+    with job.join("ocean", 2) as ocean:
+        put(ocean, 10), ocean.checkpoint(20)
+    job.stop()
+    restore(disks)
+    marked(job, 0, 1, 2, 2)
+    seeds = free_seeds()
+    start(job.run, seeds, 2)
+    assert_it_leaves(start(job.run, seeds, 3))
+    start(job.run, seeds, 0), start(job.run, seeds, 1)
+    assert restart_of(job) == (10, 10)
+
+
+def test_a_seed_that_was_not_restored_leaves_and_may_come_back_empty(start_run):
+    job, seeds = restored(start_run, []), free_seeds()
+    later = Brokers(job.run, 3)
+    with later.join("ocean", 2) as ocean:
+        put(ocean, 10), ocean.checkpoint(20)
+    later.stop()
+    restore(job.run.path / f"disk{index}" for index in (1, 2))
+    start(marked(job, 1, 2).run, seeds, 2)
+    assert_it_leaves(start(job.run, seeds, 0))
+    shutil.rmtree(job.run.path / "disk0")
+    brokers = [start(job.run, seeds, index) for index in (0, 1)]
+    wait_until(lambda: "serving" in brokers[1].output)
+    assert voters(job.folder.path) == {"m0", "m1", "m2"} and restart_of(job) == (10, 10)
+
+
+def test_a_restored_seed_that_is_not_marked_catches_up_once_the_others_have_a_quorum(start_run):
+    job, seeds = marked(restored(start_run, []), 1, 2), free_seeds()
+    brokers = [start(job.run, seeds, index) for index in (1, 2)]
+    notes = [job.run.path / f"disk{index}/data/m{index}" for index in (1, 2)]
+    wait_until(lambda: not any(read_note(each).is_just_restored for each in notes))
+    brokers.append(start(job.run, seeds, 0))
+    assert voters(job.folder.path) == {"m0", "m1", "m2"} and restart_of(job) == (10, 10)
+    assert all(broker.alive for broker in brokers)
 
 
 def from_the_release(story, start_run, tmp_path):

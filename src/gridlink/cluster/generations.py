@@ -97,13 +97,13 @@ class Generations:
         if run.latest_starts and not run.stopping:
             ends[run.latest_starts[-1]] = self._view.reached()
         kept = {name: ends[name] for name in starts if name in ends and name != starts[-1]}
-        new = new.started(self.start_id(), self._view.reached()[1], is_clean=run.stopping)
+        new = new.started(self.start_id(), self._view.last_cut(), is_clean=run.stopping)
         return replace(new, starts=starts, broken_off=kept)
 
     def begin_first(self) -> None:
         """List the start of records that no broker has used: a new run's, or an edit's."""
-        checkpoint = self._view.reached()[1]
-        self._publish("run", self._view.run.started(self.start_id(), checkpoint, is_clean=True))
+        cut = self._view.last_cut()
+        self._publish("run", self._view.run.started(self.start_id(), cut, is_clean=True))
 
     def start_id(self) -> str:
         """For the next start or rewind. It is unique, since the coordinator's life is random."""

@@ -3,7 +3,6 @@
 from gridlink.client import admin
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, stop_note
-from gridlink.launch.edits.next_start import past_in
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.ownership import require_own
 from gridlink.launch.upgrade.folder import convert
@@ -20,9 +19,9 @@ def past_of(folder: RunFolder, timeout: float = 10) -> Past:
     # A machine with no broker of its own may still have ranks, which ask the seeds.
     may_be_live = locks.running(folder) or not (has_store or folder.cards())
     if may_be_live and not folder.stopped_file.exists():
-        return past_in(folder, admin.browse(folder, timeout, ("run",)).run)
+        return folder.past(admin.browse(folder, timeout, ("run",)).run)
     if has_store:
-        return past_in(folder, StoredRun(folder).view.run)
+        return folder.past(StoredRun(folder).view.run)
     return stop_note.read(folder).past if folder.is_sealed() else Past()
 
 
@@ -36,5 +35,5 @@ def seal_now(folder: RunFolder) -> Past:
                 )
             require_own(folder)
             convert(folder)
-            folder.create(folder.manifest())
+            folder.reseal()
         return past_of(folder)

@@ -63,7 +63,7 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
             if manifest.format < WITH_CHANGEOVERS:
                 refuse_half_planned(manifest.run, folder, cut)
             convert(folder)
-            folder.create(manifest)
+            folder.reseal()
         stored_run.store(cut)
         return cut, lines
 

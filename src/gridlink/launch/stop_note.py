@@ -47,7 +47,7 @@ def of(run: RunRecord, components: Mapping[str, ComponentRecord]) -> StopNote:
         generation=run.generation,
         rewinds=run.rewinds,
         detached=tuple(name for name, each in components.items() if each.detached),
-        past=Past(run.seal, run.start_list, run.rewinds),
+        past=Past(run.seal, run.start_list, run.rewinds, run.starts),
     )
 
 

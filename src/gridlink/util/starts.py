@@ -17,8 +17,7 @@ class Start(Struct, frozen=True, array_like=True):
     """A clean start follows an orderly stop, and so abandons nothing. An unclean one follows
     anything else. The ranks may outlive it, as they do when only the coordinator has restarted."""
     time: int
-    """A rewind's cut. For any other start it is the checkpoint that all the producers had, which is
-    the earliest time at which a reader can go on."""
+    """A rewind's cut. For any other start it is the run's last cut, or its beginning."""
     rewinds: int
     """How many the run has had, with this one."""
 
@@ -32,3 +31,5 @@ class Past(Struct, frozen=True):
     """In order. Those of a release that kept no such list are missing."""
     rewinds: tuple[int, ...] = ()
     """The cut of every rewind, whichever release made it."""
+    earlier: tuple[str, ...] = ()
+    """The names that such a release gave its latest starts."""

@@ -18,6 +18,7 @@ from gridlink.util.file_errors import GONE, PatientPath, StrictPath, confirmed, 
 from gridlink.util.file_locks import is_locked
 from gridlink.util.lives import doubt_lives
 from gridlink.util.own_files import ONLY_OWNER_WRITES, require_own, require_secret, secure_folder
+from gridlink.util.starts import Past
 from gridlink.wire import seal, stamp
 from gridlink.wire.identity import (
     UNNAMED,
@@ -26,12 +27,11 @@ from gridlink.wire.identity import (
     Identity,
     has_crossed,
     home_at,
-    is_unstarted,
     new_id,
     original_of,
     was_rewritten,
 )
-from gridlink.wire.records import Holder
+from gridlink.wire.records import Holder, RunRecord
 from gridlink.wire.seal import Seal
 from gridlink.wire.seating import Voter
 from gridlink.wire.upgrade.home import counts_as_sealed
@@ -75,6 +75,8 @@ class RunManifest(Struct, kw_only=True):
     identity: Identity | None = None
     """`RunFolder.create` fills in this and the rest."""
     seal: Seal | None = None
+    is_unstarted: bool = False
+    """It was written anew, and was then sealed by a command that starts no broker."""
     home: Home | None = None
     crossing: str = ""
     """Random, and new each time that the folder has come to another file system. It may have been
@@ -114,6 +116,10 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
     """As its disk was stamped when it started."""
     seal: str = ""
     """Its folder's seal name."""
+    restored_in: int = 0
+    """If its folder is marked as restored, the last generation of the steps that came with that."""
+    expected_machines: int = 0
+    """As given to `--machines`."""
     protocol: int = 0
     """That of its messages. Before protocol 6, it did not say."""
     domain: str = ""
@@ -227,6 +233,8 @@ class RunFolder:
     """Exists from `down` to the next `up`."""
     resumed_file = _Entry("resumed")
     """What that becomes. A supervisor removes it, and so learns when a later job has begun."""
+    restored_file = _Entry("restored")
+    """From `adopt --restored`. It holds `BrokerInfo.restored_in`."""
     inheritance_dir = _Entry("inheritance")
     handover_dir = _Entry("handover")
     """Exists while a change of decomposition is decided, but not yet in place."""
@@ -323,6 +331,10 @@ class RunFolder:
                 self._restamp(disk, bool(identity.copy_of))
             self.write_manifest(replace(manifest, stamping=False))
 
+    def reseal(self) -> None:
+        """As `create`, for a stopped run that is not being started."""
+        self.create(replace(self.manifest(), is_unstarted=not self.has_started()))
+
     def _renew_seal(self, name: str) -> Seal:
         """A live run keeps its seal, since other hosts may have cached the manifest."""
         last = self.manifest().seal if name else None
@@ -331,15 +343,29 @@ class RunFolder:
         return seal.make(self.path, name or new_id())
 
     def is_sealed(self) -> bool:
-        """Whether this is the very folder that last started the run, under whatever name."""
+        """Whether this is the very folder that was last sealed, under whatever name."""
         return bool(self.seal_name())
+
+    def has_started(self) -> bool:
+        """Whether the brokers that it names were started in this very folder."""
+        return self.is_sealed() and not self.manifest().is_unstarted
+
+    def past(self, run: RunRecord) -> Past:
+        """The past that the coordinator's record tells, with the seal name that applies here."""
+        name = run.seal if self.is_apart() else self.seal_name()
+        return Past(name, run.start_list, run.rewinds, run.starts)
+
+    def restored_in(self) -> int:
+        with suppress(ValueError, *GONE):
+            return int(self.restored_file.read_bytes())
+        return 0
 
     def seal_name(self) -> str:
         """Empty if the seal is broken, until a start draws a new name."""
         manifest = self.manifest()
         if (own := manifest.seal) is None:
-            home = manifest.home
-            return home.nonce if home and counts_as_sealed(self.manifest_file, home) else ""
+            is_intact = manifest.home and counts_as_sealed(self.manifest_file, manifest.home)
+            return manifest.home.nonce + manifest.crossing if manifest.home and is_intact else ""
         if seal.matches(self.path, own) or seal.matches(self.path, own, self._is_in_use()):
             return "" if self._is_clone(own) else own.name
         return "" if self.manifest().seal == own else self.seal_name()  # A start has renewed it.
@@ -367,7 +393,9 @@ class RunFolder:
         with suppress(*_NO_RUN):
             ours, theirs = self.manifest().identity, _owner_of(place).identity
             if self.is_apart() and place.stat().st_uid == self.path.stat().st_uid:
-                ours, theirs = self.served(), RunFolder(place).served()
+                other = RunFolder(place)  # Another machine's folder has other brokers' disks.
+                if {d.name for d in self._disks()} & {d.name for d in other._disks()}:
+                    ours, theirs = self.served(), other.served()
             if ours and theirs and ours.is_related_to(theirs):
                 return not seal.is_same_folder(place, self.path)
         return False
@@ -417,7 +445,7 @@ class RunFolder:
         manifest = self.manifest()
         if manifest.identity is None or manifest.home is None:
             return ""
-        if self.data_dir("").exists() and is_unstarted(self.path, manifest.home):
+        if self.data_dir("").exists() and not self.has_started():
             return UNSTARTED
         return manifest.identity.run
 

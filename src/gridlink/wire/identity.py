@@ -20,8 +20,6 @@ UNNAMED = "unnamed-"
 UNSTARTED = "an unstarted copy"
 """What such a folder greets with, so that no run obeys it."""
 _LOCAL = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs"}
-_STEADY = {*_LOCAL, "tmpfs", "nfs", "nfs4", "lustre", "gpfs"}
-"""A folder has one inode number there, for every client. Through FUSE or SMB it need not."""
 _LARGEST_MANIFEST = 64 << 20
 _FS_IOC_GETVERSION = 0x80087601
 
@@ -91,16 +89,6 @@ def was_rewritten(path: Path, home: Home) -> bool:
     now = home_at(path, home.nonce)
     is_renamed = now.device == home.device and now.path != home.path
     return is_renamed and (now.inode != home.inode or _has_other_generation(path, home))
-
-
-def is_unstarted(path: Path, home: Home) -> bool:
-    """Whether it is not the folder that last started brokers, though it has that one's files."""
-    is_new = path.stat().st_ino != home.inode  # Only then is a search worth it.
-    if is_new and _count_on(_STEADY, path):
-        return True
-    if _has_other_generation(path, home):
-        return True
-    return was_rewritten(path, home) or bool(original_of(path, home, search=is_new))
 
 
 def has_crossed(path: Path, home: Home) -> bool:

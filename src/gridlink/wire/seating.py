@@ -88,6 +88,22 @@ class Rumour(Struct, frozen=True):
     """The data folder that it came from, in a user's words."""
 
 
+class Restore(Struct, frozen=True):
+    """The last time that the run was put back from a backup, as `adopt --restored` has marked it.
+
+    Voters of two restores never meet, and do not believe each other's news of the seats.
+    """
+
+    count: int = 0
+    """One more than the backup had, so that its voters agree on it with no word between them."""
+    marks: dict[str, str] = {}
+    """By broker, a random mark. These tell apart two restores of one backup."""
+
+    def is_same_as(self, other: "Restore") -> bool:
+        agree = all(other.marks.get(name, mark) == mark for name, mark in self.marks.items())
+        return self.count == other.count and agree
+
+
 class Attendee(Struct, frozen=True):
     """A running broker, as others know it without a coordinator."""
 
@@ -95,3 +111,8 @@ class Attendee(Struct, frozen=True):
     identity: Identity
     has_records: bool
     """Whether it has a seat, and a member's disk."""
+    restore: Restore = Restore()
+    is_just_restored: bool = False
+    """It has been marked as restored, and its voters have had no quorum since."""
+    votes: bool = False
+    """Whether its member is part of a quorum. It says so only in a run that has been restored."""

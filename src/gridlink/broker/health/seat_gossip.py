@@ -40,7 +40,7 @@ class SeatGossip:
             seat.obey(message.seating)
         elif isinstance(message, m.GetSeats):
             if message.decided:
-                seat.obey(message.decided)
+                seat.obey(message.decided, by_operator=True)
             self._orphaned_at = None
             present = [seat.attendee(self._identity()), *self._met.values()]
             peer.send(m.Seats(0, seat.hearsay.latest.seating, present))
@@ -48,6 +48,17 @@ class SeatGossip:
 
     def closed(self, peer: Peer) -> None:
         self._met.pop(peer, None)
+
+    def why_undone(self) -> str:
+        """Why the broker must leave at once, if a restored voter has come and this is none."""
+        if not (restored := self._seat.undone_by):
+            return ""
+        return (
+            f"{restored} was restored from a backup, and this voter's folder is not marked as "
+            "part of that restore. To go back to the backup, empty this folder if the backup "
+            "lacks it. Otherwise restore it too, and give it `gridlink adopt --restored`. To go on "
+            f"from the later job instead, empty the folder of {restored}."
+        )
 
     def tick(self, is_led: bool, lost: float) -> str:
         """Once a second. Gives why the broker must leave, if it must."""
@@ -84,8 +95,9 @@ class SeatGossip:
             self._spread()
 
     def _greeting(self) -> m.Seated | None:
-        """There is none while the voters are just the seeds."""
-        rumours = self._seat.hearsay.rumours(self._identity())
-        if any(each.seating.number for each in rumours):
-            return m.Seated(self._seat.attendee(self._identity()), rumours)
+        """There is none while the voters are just the seeds, and have never been restored."""
+        me = self._seat.attendee(self._identity())
+        rumours = self._seat.hearsay.rumours(me.identity)
+        if me.restore.count or any(each.seating.number for each in rumours):
+            return m.Seated(me, rumours)
         return None

@@ -1,8 +1,8 @@
 """Whether empty records are a new run's, or have been lost.
 
 Seeds that have all lost their disks look like a new run's, but other machines know better. So no
-rank joins while a machine has an earlier run, and no launcher starts its share before every machine
-has shown its disk. A leftover disk looks just the same, so only `gridlink recover` rebuilds.
+rank joins while a machine has an earlier run, nor before every machine has shown its disk, if
+their number is known. A leftover disk looks just the same, so only `gridlink recover` rebuilds.
 """
 
 import logging
@@ -51,6 +51,8 @@ class RollCall:
         self._doubted = records.doubted
         self._machines = 0
         self._shares: set[int] = set()
+        self._expected, self._come = 0, set[str]()
+        """How many machines `--machines` has said that there are, and those that have come."""
         self._earlier: dict[str, BrokerInfo] = {}
         self.waiting: dict[Peer, m.RegisterBroker] = {}
         """The brokers with an earlier run, until it is rebuilt or they are sent away."""
@@ -72,12 +74,17 @@ class RollCall:
 
     @property
     def is_open(self) -> bool:
-        is_short = len(self._shares) < self._machines
-        return self.awaits_recovery or (is_short and not (self._view.placements or self._earlier))
+        is_new = not (self._view.placements or self._earlier)
+        return self.awaits_recovery or (self._is_short and is_new)
+
+    @property
+    def _is_short(self) -> bool:
+        return len(self._shares) < self._machines or len(self._come) < self._expected
 
     @property
     def has_found_a_new_run(self) -> bool:
-        return self.is_blank and 0 < self._machines <= len(self._shares) and not self.why_refuse()
+        is_whole = bool(self._machines or self._expected) and not self._is_short
+        return self.is_blank and is_whole and not self.why_refuse()
 
     def knows(self, run: str) -> bool:
         """Whether one who speaks for that run may be obeyed."""
@@ -86,6 +93,9 @@ class RollCall:
 
     def admitted(self, card: BrokerInfo) -> None:
         self._earlier.pop(card.name, None)
+        if self._apart:
+            self._expected = max(self._expected, card.expected_machines)
+            self._come.add(card.machine)
         if card.machines and self._apart:
             self._machines = card.machines
             self._shares.add(int(card.share.partition("/")[0]))
@@ -174,8 +184,7 @@ class RollCall:
     def why_wait(self) -> str:
         if self.awaits_recovery:
             return self.why_refuse().removesuffix(".")
-        absent = next(index for index in range(self._machines) if index not in self._shares)
-        return (
-            "a new run begins once every machine has shown that it holds no earlier one, and the "
-            f"machine with --share {absent}/{self._machines} has not come"
-        )
+        rule = "a new run begins once every machine has shown that it holds no earlier one"
+        for absent in sorted({*range(self._machines)} - self._shares):
+            return f"{rule}, and the machine with --share {absent}/{self._machines} has not come"
+        return f"{rule}, and only {len(self._come)} of --machines {self._expected} have come"

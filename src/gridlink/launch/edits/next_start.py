@@ -4,9 +4,7 @@ from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.errors import ConfigError
 from gridlink.launch import locks, outside_files
 from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.util.starts import Past
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.records import RunRecord
 
 
 def check_start(folder: RunFolder) -> None:
@@ -18,14 +16,10 @@ def check_start(folder: RunFolder) -> None:
             return
         view = stored_run.view
         is_clean = view.run.stopping or not stored_run.has_had_brokers
-        run = view.run.started("", view.reached()[1], is_clean)
-        outside_files.check(folder, past_in(folder, run))
+        run = view.run.started("", view.last_cut(), is_clean)
+        outside_files.check(folder, folder.past(run))
 
 
 def check_rewind(folder: RunFolder, view: ClusterMetadata, cut: int) -> None:
     """Raises `ConfigError` if the run must not go back to that cut."""
-    outside_files.check(folder, past_in(folder, view.run.rewound(cut, "")))
-
-
-def past_in(folder: RunFolder, run: RunRecord) -> Past:
-    return Past(run.seal if folder.is_apart() else folder.seal_name(), run.start_list, run.rewinds)
+    outside_files.check(folder, folder.past(view.run.rewound(cut, "")))

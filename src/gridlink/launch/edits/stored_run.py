@@ -54,7 +54,7 @@ def was_copied(folder: RunFolder, *others: Path) -> bool:
 
     If the folder is the same, only their dates tell. A wrong no costs a refusal, and no step.
     """
-    if (home := folder.manifest().home) and home.inode != folder.path.stat().st_ino:
+    if not folder.has_started():
         return True
     files = *others, *heirs.shard_files(folder.data_dir(""))
     return all(found.st_ctime_ns > found.st_mtime_ns for found in (file.stat() for file in files))

@@ -62,7 +62,7 @@ class Hearsay:
         return max((self.own, *open_), key=lambda each: each.seating.order)
 
     def hear(self, rumours: list[Rumour], sender: Attendee, me: Attendee, now: float) -> None:
-        ours = [each for each in rumours if _is_kin(me.identity, each.run)]
+        ours = [each for each in rumours if is_kin(me.identity, each.run)]
         if ours and sender.has_records and rumours[0].seating.number < self._voted_since:
             self._behind[rumours[0].seating.key][sender.voter.disk] = sender.voter.name
         for rumour in ours:
@@ -78,7 +78,7 @@ class Hearsay:
                 self._adopt(self.latest, firmly=True)  # A fellow voter has been convinced.
 
     def review(self, me: Attendee, votes: bool, now: float) -> None:
-        self._later = {k: each for k, each in self._later.items() if _is_kin(me.identity, each.run)}
+        self._later = {k: each for k, each in self._later.items() if is_kin(me.identity, each.run)}
         old, new = self.own.seating, self.latest.seating
         if new.key == old.key or not (old.tenure(me.voter) or new.tenure(me.voter)):
             return
@@ -115,6 +115,6 @@ class Hearsay:
             self.firm = rumour.seating.for_storing()
 
 
-def _is_kin(own: Identity, speaker: Identity) -> bool:
+def is_kin(own: Identity, speaker: Identity) -> bool:
     """An unused disk is any run's. A copy that has yet to start does not heed its original."""
     return speaker.run == own.run if own.run else {*own.lineage} <= {*speaker.copy_of}
