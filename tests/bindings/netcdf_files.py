@@ -20,4 +20,18 @@ def dataset(values, name="x", days=None, units="K", since="2030-01-01", calendar
     if days is not None:
         dims.insert(0, "time")
         coords["time"] = "time", days, {"units": f"days since {since}", "calendar": calendar}
-    return xr.Dataset({name: (dims, values, {"units": units})}, coords)
+    labels = {"units": units} | ({} if days is None else {"cell_methods": "time: point"})
+    return as_a_model_writes(xr.Dataset({name: (dims, values, labels)}, coords))
+
+
+def as_a_model_writes(data):
+    """Only xarray gives coordinates a fill value, which makes a file's labels doubtful."""
+    for name in data.coords:
+        data[name].encoding["_FillValue"] = None
+    return data
+
+
+def as_xarray_writes(data):
+    for name in data.coords:
+        data[name].encoding.pop("_FillValue", None)
+    return data

@@ -25,8 +25,8 @@ SLOWING = np.array([0, 1, 2, 3, 6, 9, 12, 15, 18, 21]) / 24
 def mean_and_snapshot(*step_types):
     """Both are the day, if `x` is taken for a mean that is dated at its end."""
     x, y = ({"GRIB_stepType": each} if each else {} for each in step_types)
-    mean = uniform([0.5, 1.5, 2.5], [1, 2, 3], attrs=x)
-    return [mean.merge(uniform([1, 2, 3], [1, 2, 3], attrs=y).rename(x="y"))]
+    mean = uniform([0.5, 1.5, 2.5], [1, 2, 3], method="", attrs=x)
+    return [mean.merge(uniform([1, 2, 3], [1, 2, 3], method="", attrs=y).rename(x="y"))]
 
 
 @pytest.mark.parametrize("step_type", ["", "avg", "accum"])
@@ -60,8 +60,9 @@ def test_variables_that_may_differ_are_each_asked_for(
     ("options", "message"),
     [
         ({"stamped_by_variable": {"z": "end"}}, 'no variable "z"'),
-        ({"stamped_by_variable": {"x": "instant"}}, "contradicts"),
-        ({"stamped": "instant"}, "contradicts"),
+        ({"totals": {"z": "no"}}, '--total: no variable "z"'),
+        ({"totals": {"x": "record"}, "stamped": "instant"}, "both a snapshot and a total"),
+        ({"totals": {"x": 2 * DAY}, "stamped": "start"}, "no totals over 2d"),
         ({"origin": "2030-01-01"}, "no `start`"),
     ],
 )

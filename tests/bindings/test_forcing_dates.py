@@ -78,9 +78,8 @@ def test_a_mean_day_keeps_its_hours(attribute, days, tmp_path):
 
 
 def mean_and_unlabelled():
-    return uniform([0.5, 1.5, 2.5], [1, 2, 3], method=MEAN), uniform([1, 2, 3], [1, 2, 3]).rename(
-        x="y"
-    )
+    unlabelled = uniform([1, 2, 3], [1, 2, 3], method="").rename(x="y")
+    return uniform([0.5, 1.5, 2.5], [1, 2, 3], method=MEAN), unlabelled
 
 
 def test_stamped_leaves_the_snapshots_beside_a_mean(tmp_path):

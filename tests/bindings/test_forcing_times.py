@@ -11,7 +11,7 @@ from gridlink.client.offline.stored_field import GridCheck
 from gridlink.config.runfile import parse
 from gridlink.config.spec import FieldSpec
 from gridlink.forcing.cycle import Years
-from gridlink.forcing.records import placed
+from gridlink.forcing.labels import placed
 from gridlink.forcing.series import Series, find_records, record_units
 from tests.bindings.forced import DAY, forced, refused, run_file, saved
 from tests.bindings.netcdf_files import dataset, grid_of
@@ -23,8 +23,11 @@ SNAPSHOTS = {"stamped": "instant"}
 POINT = "time: point"
 
 
-def uniform(values, days, bounds=None, method="", attrs=(), **options):
+def uniform(values, days, bounds=None, method=None, attrs=(), **options):
+    """By default, records with no bounds or other attributes of time are labelled snapshots."""
     data = dataset(np.multiply.outer(values, np.ones((2, 4))), days=days, **options)
+    if method is not None or bounds is not None or "GRIB_stepType" in attrs:
+        del data.x.attrs["cell_methods"]
     data.x.attrs.update(attrs, **({"cell_methods": method} if method else {}))
     if bounds is not None:
         data["time_bnds"] = ("time", "nv"), bounds
@@ -34,7 +37,7 @@ def uniform(values, days, bounds=None, method="", attrs=(), **options):
 def values_at(days, datasets, folder, between="linear", cycle=0, stamped=None, **settings):
     run, paths = parse(run_file(**settings)), saved(datasets, folder)
     records = find_records(run, paths, "x", FieldSpec(), GridCheck(grid_of(4)), cycle)
-    (records,) = placed([records], stamped, record_units(run, cycle))
+    (records,) = placed([records], stamped, record_units(run, cycle), between=between)
     series = Series(records, np.array([0]), 0, between, cycle, run=run)
     return [pytest.approx(series.at(round(day * DAY))[0]) for day in days]
 
@@ -65,7 +68,8 @@ def test_cams_january_is_put_in_the_middle_of_january(start_run):
 )
 def test_cell_methods_say_whether_it_is_an_instant(method, stamps, linear, held, tmp_path):
     data = [uniform([5, 15, 25], stamps, TENS, method)]
-    assert values_at([15], data, tmp_path) == [linear]
+    stamped = "instant" if "comment" in method else None  # With no method, it is asked about.
+    assert values_at([15], data, tmp_path, stamped=stamped) == [linear]
     assert values_at([15], data, tmp_path, "hold") == [held]
 
 

@@ -130,6 +130,6 @@ def test_a_climatology_of_one_snapshot_a_month_or_day_keeps_its_dates(operator, 
 
 @pytest.mark.parametrize(("stamped", "day"), [("instant", 31), ("start", 45), ("end", 15.5)])
 def test_months_that_are_dated_on_the_first_and_say_no_more_are_asked_about(stamped, day, tmp_path):
-    files = [uniform(range(1, 13), MONTHS[:12], since="2001-01-01")]
+    files = [uniform(range(1, 13), MONTHS[:12], method="", since="2001-01-01")]
     refused("snapshots or means", run_file(), files, tmp_path, cycle=Years(1), until=0)
     assert put(opened(files, tmp_path, cycle=Years(1), stamped=stamped), [day]) == [2]

@@ -1,6 +1,8 @@
 """A total arrives once and whole, and a record whose dating has two readings is asked about."""
 
 from contextlib import nullcontext
+from pathlib import Path
+from tempfile import mkdtemp
 
 import netCDF4
 import numpy as np
@@ -9,10 +11,10 @@ import pytest
 from gridlink import ConfigError
 from gridlink.client.offline.stored_field import GridCheck, StoredField
 from gridlink.config.spec import FieldSpec
-from gridlink.forcing import Years
+from gridlink.forcing import MissingWords, Years
 from gridlink.grids.files.netcdf import open_file
 from tests.bindings.forced import DAY, run_file, saved
-from tests.bindings.netcdf_files import grid_of
+from tests.bindings.netcdf_files import as_a_model_writes, as_xarray_writes, grid_of
 from tests.bindings.test_forcing_dates import opened, put
 from tests.bindings.test_forcing_times import MONTHS, uniform
 from tests.bindings.test_short_climatologies import days
@@ -43,14 +45,30 @@ TOTALS = [
     monthly("area: time: mean time: sum"),
     monthly("time: sum within years time: mean over years"),
     monthly("time: mean", history="Mon: cdo -s selname,x b.nc c.nc\nMon: cdo monsum a.nc b.nc"),
+    monthly("time: mean", history="Mon: cdo monsum -gtc,1 a.nc b.nc"),
+    monthly("time: mean", history="Mon: cdo gtc,60 -monsum a.nc b.nc"),
+    monthly("time: sum", BOUNDS + np.array([0.5, -0.5])),
+]
+
+
+def answered(files, folder, run, asked, **words):
+    """The data as it opens with these words. Without them, just these options are asked for."""
+    with pytest.raises(MissingWords) as refusal:
+        opened(files, folder, run)
+    assert [each for each in (STAMPED, TOTAL) if each in str(refusal.value)] == asked
+    (other := folder / "answered").mkdir()
+    return opened(files, other, run, **words)
+
+
+STAMPED, TOTAL = "--stamped", "--total"
+WHOLE, NO_TOTAL = {"totals": {"x": "record"}}, {"totals": {"x": "no"}}
+DOUBTFUL_TOTALS = [
     monthly("time: point", history="Mon: cdo ymonmean -monsum a.nc b.nc"),
     monthly("time: mean", history="Mon: cdo ifthen mask.nc -monsum a.nc b.nc"),
     monthly("time: mean", history="Mon: cdo ifthen -gtc,0 -topo -monsum a.nc b.nc"),
     monthly("time: mean", history="Mon: cdo ifthen [ -gtc,0 m.nc ] -monsum a.nc b.nc"),
     monthly("time: mean", history="Mon: cdo mul -gtc,0 -timmean m.nc -monsum a.nc b.nc"),
     monthly("time: mean", history="Mon: cdo mul -gec,1 b.nc b.nc c.nc\nMon: cdo monsum a.nc b.nc"),
-    monthly("time: mean", history="Mon: cdo monsum -gtc,1 a.nc b.nc"),
-    monthly("time: mean", history="Mon: cdo gtc,60 -monsum a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo ifthen -gtc,0 -timmean m.nc a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo muldpm -monmean a.nc b.nc"),
     monthly("time: sum", history="Mon: cdo mulc,30 -monmean a.nc b.nc"),
@@ -60,8 +78,19 @@ TOTALS = [
     monthly("time: sum", history="Mon: cdo ymonmean monthly.nc b.nc"),
     monthly("time: sum", history="Mon: cdo merge a.nc -monmean y.nc b.nc"),
     monthly("time: mean", history="Mon: cdo merge -monsum a.nc b.nc c.nc"),
-    monthly("time: sum", BOUNDS + np.array([0.5, -0.5])),
 ]
+
+
+@pytest.mark.parametrize("files", DOUBTFUL_TOTALS)
+def test_a_total_whose_history_is_unclear_is_put_whole_once_it_is_named(files, tmp_path):
+    data = answered(files, tmp_path, rain("1month"), [TOTAL], **WHOLE)
+    assert put(data, MONTHS[:-1]) == NUMBERS
+    with pytest.raises(ConfigError, match="is a sum over 31d"):
+        opened(files, mkdtemp_in(tmp_path), rain("1d"), **WHOLE)
+
+
+def mkdtemp_in(folder):
+    return Path(mkdtemp(dir=folder))
 
 
 @pytest.mark.parametrize("files", TOTALS)
@@ -89,7 +118,7 @@ def test_or_it_is_refused(files, every, tmp_path):
 )
 def test_a_sum_that_went_into_a_mask_makes_no_total(command, tmp_path):
     files = monthly("time: mean", history=f"Mon: cdo {command} a.nc b.nc")
-    assert put(opened(files, tmp_path, rain("1d")), [30.25]) == [1.5]
+    assert put(answered(files, tmp_path, rain("1d"), [TOTAL], **NO_TOTAL), [30.25]) == [1.5]
 
 
 def divided(command, units, method="time: mean"):
@@ -112,7 +141,11 @@ def divided(command, units, method="time: mean"):
 )
 def test_a_sum_that_was_divided_into_a_mean_is_one(command, units, method, tmp_path):
     files, run = divided(command, units, method)
-    assert put(opened(files, tmp_path, run), [30.25]) == [1.5]
+    if units == "Pa" or ("div " in command and units == "K"):
+        data = opened(files, tmp_path, run)
+    else:
+        data = answered(files, tmp_path, run, [TOTAL], **NO_TOTAL)
+    assert put(data, [30.25]) == [1.5]
 
 
 @pytest.mark.parametrize(
@@ -128,14 +161,28 @@ def test_a_sum_that_was_divided_into_a_mean_is_one(command, units, method, tmp_p
         ("muldpm -divdpm -monsum", "mm"),
         ("monsum -divdpm", "mm"),
         ("divc,3600 -monsum", "J m-2"),
-        ("divc,100 -monsum", "K"),
+        ("mulc,2 -monsum", "K"),
+        ("mul -gec,1 -monsum r.nc", "mm"),
+        ("mul wet.nc d.nc o.nc\nMon: cdo gec,1 -monsum", "mm"),
         ("merge r.nc -divdpm y.nc b.nc\nMon: cdo monsum", "mm"),
     ],
 )
 def test_other_divisions_leave_it_a_total(command, units, tmp_path):
     files, run = divided(command, units)
     with pytest.raises(ConfigError, match="is a sum over 31d"):
+        answered(files, tmp_path, run, [TOTAL], **WHOLE)
+
+
+def test_a_sum_of_states_in_other_units_is_a_total(tmp_path):
+    files, run = divided("divc,100 -monsum", "K")
+    with pytest.raises(ConfigError, match="is a sum over 31d"):
         opened(files, tmp_path, run)
+
+
+def test_an_older_sum_that_went_into_a_mask_makes_no_total_of_a_state(tmp_path):
+    mask = "gtc,1 -timmean d.nc wet.nc\nMon: cdo monsum"
+    files, run = divided(f"setunit,K -mul wet.nc t.nc o.nc\nMon: cdo {mask}", "K")
+    assert put(opened(files, tmp_path, run), [30.25]) == [1.5]
 
 
 def test_what_accumulates_in_grib_is_a_total(tmp_path):
@@ -170,7 +217,7 @@ def test_an_amount_that_may_have_been_summed_is_asked_about(files, tmp_path):
 
 
 def test_an_amount_beside_a_weighted_mean_may_be_a_total(tmp_path):
-    with pytest.raises(ConfigError, match="is a sum over 31d"):
+    with pytest.raises(ConfigError, match="may be a total"):
         opened(after_rain("mm", "div -monsum w.nc -monsum"), tmp_path, rain("1d"))
 
 
@@ -193,7 +240,8 @@ def test_what_had_accumulated_is_no_total_in_the_units_of_a_rate(units, tmp_path
 def test_snapshots_keep_their_dates_beside_other_means(command, reach, tmp_path):
     at = np.arange(12.0)
     files = monthly("time: point", np.add.outer(at, reach), at, f"Mon: cdo {command} b.nc")
-    assert put(opened(files, tmp_path, rain("1d")), at) == NUMBERS
+    words = NO_TOTAL if "sum" in command else {}
+    assert put(opened(files, tmp_path, rain("1d"), **words), at) == NUMBERS
 
 
 @pytest.mark.parametrize(
@@ -212,23 +260,28 @@ def test_snapshots_keep_their_dates_beside_other_means(command, reach, tmp_path)
 def test_cdos_mean_of_totals_is_not_taken_for_their_sum(commands, tmp_path):
     history = "\n".join(f"Mon: cdo {each} b.nc" for each in commands)
     files = monthly("time: sum", stamps=MONTHS[1:] - 0.5, history=history)
-    with pytest.raises(ConfigError, match="mean of shorter sums"):
-        opened(files, tmp_path, rain("1month"))
+    daily = {"totals": {"x": DAY}}
+    assert put(answered(files, tmp_path, rain("1d"), [TOTAL], **daily), [0, 30, 31]) == [1, 1, 2]
+    with pytest.raises(ConfigError, match="is a sum over 1d"):
+        opened(files, mkdtemp_in(tmp_path), rain("1month"), **daily)
 
 
 @pytest.mark.parametrize(
-    ("operands", "is_mean"),
+    "operands",
     [
-        ("-monmean a.nc -monmean -selname,x y.nc", True),
-        ("-monmean a.nc -monsum y.nc", False),
-        ("-monmean a.nc y.nc", False),
-        ("-monmean a.nc -muldpm -monmean y.nc", False),
+        "-monmean a.nc -monmean -selname,x y.nc",
+        "-monmean a.nc -monsum y.nc",
+        "-monmean a.nc y.nc",
+        "-monmean a.nc -muldpm -monmean y.nc",
+        "m.nc z.nc o.nc\nMon: cdo monmean i.nc",
+        "m.nc z.nc",
     ],
 )
-def test_nor_is_it_in_a_merge_of_means_alone(operands, is_mean, tmp_path):
+def test_nor_is_it_in_a_merge(operands, tmp_path):
     (data,) = monthly("time: sum", history=f"Mon: cdo merge {operands} b.nc")
-    with pytest.raises(ConfigError, match="mean of shorter sums") if is_mean else nullcontext():
-        opened([data.rename(x="snow").assign(x=data.x)], tmp_path, rain("1month"))
+    files = [data.rename(x="snow").assign(x=data.x)]
+    data = answered(files, tmp_path, rain("1month"), [TOTAL], **WHOLE)
+    assert put(data, MONTHS[:-1]) == NUMBERS
 
 
 def beside_a_total(units):
@@ -238,160 +291,110 @@ def beside_a_total(units):
 
 
 @pytest.mark.parametrize("units", ["1", "m", "mm"])
-def test_a_mean_that_xarray_has_merged_with_a_sum_is_a_mean(units, tmp_path):
-    data = opened([beside_a_total(units)], tmp_path, run_file(f'{{ x = "{units}" }}', "1d"))
+@pytest.mark.parametrize("written", [as_a_model_writes, as_xarray_writes])
+def test_an_amount_that_was_put_beside_a_sum_is_asked_about(units, written, tmp_path):
+    files, run = [written(beside_a_total(units))], run_file(f'{{ x = "{units}" }}', "1d")
+    if units == "1":
+        data = opened(files, tmp_path, run)
+    else:
+        data = answered(files, tmp_path, run, [TOTAL], **NO_TOTAL)
     assert put(data, [30.25]) == [1.5]
-
-
-def test_such_an_amount_is_asked_about_if_cdo_may_have_summed_both(tmp_path):
-    with pytest.raises(ConfigError, match="may be a total"):
-        opened(as_cdo_writes([beside_a_total("mm")]), tmp_path, rain("1month"))
 
 
 def redated(command, method=""):
     return monthly(method, None, MONTHS[:-1], f"Mon: cdo {command} a.nc b.nc")
 
 
-def test_means_that_cdo_has_dated_anew_are_asked_about(tmp_path):
-    files = redated("setday,1 -monmean")
-    with pytest.raises(ConfigError, match="--stamped start"):
-        opened(files, tmp_path, rain("1d"))
-    (other := tmp_path / "other").mkdir()
-    assert put(opened(files, other, rain("1d"), stamped="start"), [30.25]) == [1.5]
-
-
-def as_cdo_writes(files):
-    """Unlike xarray, it gives coordinates no fill value."""
-    for data in files:
-        for name in data.coords:
-            data[name].encoding["_FillValue"] = None
-    return files
-
-
+@pytest.mark.parametrize("method", ["", "time: point"])
 @pytest.mark.parametrize(
     "command",
     [
-        "setattribute,x@cell_methods=time:point -setday,1 -monmean",
+        "setday,1 -monmean",
+        "setday,1 -timselmean,30",
+        "mul mask.nc -setday,1 -monmean",
+        "ifthen -gtc,0 -timmean m.nc -setday,1 -monmean",
         "copy c.nc d.nc\nMon: ncks -A s.nc b.nc\nMon: cdo setday,1 -monmean",
-        "replace b.nc s.nc c.nc\nMon: cdo setday,1 -monmean",
         "merge -setday,1 -monmean m.nc",
-        "setday,1 -timselmean,1",
-        "setday,1 -timselmean,2,0,28",
-        "selday,1 -timselmean,24",
-        "inttime,2030-01-01,00:00:00,1mon -timselmean,30",
+        "inttime,2030-01-01,00:00:00,1mon -monmean",
+        "selday,1 -daymean",
+        "sub a.nc -timmean",
+        "mul mask.nc",
     ],
 )
-def test_a_label_of_snapshots_stands_where_the_history_leaves_room_for_it(command, tmp_path):
-    files = as_cdo_writes(redated(command, "time: point"))
-    assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
-
-
-def test_a_mean_in_metres_may_be_a_days_sum_divided_by_its_hours(tmp_path):
-    history = "Mon: cdo divc,24 -settime,12:00:00 -daysum a.nc b.nc"
-    files = as_cdo_writes(monthly("time: mean", None, np.arange(4) + 0.5, history))
-    assert put(opened(files, tmp_path, rain("6h")), [1]) == [1.5]
-
-
-def by_xarray_and_then_cdo(data, command):
-    """Another variable comes first, and only it went through the older commands."""
-    history = f"Mon: cdo {command} b.nc c.nc\n{data.history}"
-    both = data.rename(x="q").assign(x=data.x).assign_attrs(history=history)
-    return as_cdo_writes([both.drop_vars("q") if "selname" in command else both])
-
-
-@pytest.mark.parametrize("command", ["sellonlatbox,0,360,-90,90", "selname,x"])
-def test_snapshots_that_xarray_may_have_added_stay_so_after_cdo(command, tmp_path):
-    files = by_xarray_and_then_cdo(*redated("setday,1 -monmean", "time: point"), command)
-    assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
-
-
-@pytest.mark.parametrize("command", ["sellonlatbox,0,360,-90,90", "selname,x"])
-def test_nor_is_such_a_total_taken_for_a_divided_one(command, tmp_path):
-    days = np.arange(4.0)[:, None] + [0, 1]
-    (data,) = monthly("time: sum", days, history="Mon: cdo divc,4 -daysum a.nc b.nc")
-    with pytest.raises(ConfigError, match="is a sum over 1d"):
-        opened(by_xarray_and_then_cdo(data, command), tmp_path, rain("6h"))
-
-
-@pytest.mark.parametrize("command", ["setday,1 -monmean", "merge -setday,1 -timselsum,30 r.nc"])
-def test_snapshots_in_a_later_variable_stay_so_whatever_wrote_the_file(command, tmp_path):
-    (data,) = redated(command, "time: point")
-    files = as_cdo_writes([data.rename(x="q").assign(x=data.x)])
-    assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
-
-
-def test_means_of_a_number_of_records_may_have_been_interpolated_by_xarray(tmp_path):
-    files = redated("setday,1 -timselmean,30")
-    assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
+def test_records_that_cdo_left_without_bounds_are_what_the_user_says(command, method, tmp_path):
+    files, run = redated(command, method), rain("1d")
+    means = answered(files, tmp_path, run, [STAMPED, TOTAL], stamped="start", **NO_TOTAL)
+    assert put(means, [30.25]) == [1.5]
+    snapshots = opened(files, mkdtemp_in(tmp_path), run, stamped="instant")
+    assert put(snapshots, MONTHS[:-1]) == NUMBERS
 
 
 @pytest.mark.parametrize(
-    ("files", "why"),
-    [
-        (redated("mul -gtc,1 -setday,1 -monsum a.nc -setday,1 -monsum"), "is a sum over 31d"),
-        (redated("mul -setctomiss,0 -gtc,0 -topo -setday,1 -monsum"), "is a sum over 31d"),
-        (redated("setday,1 -monsum"), "is a sum over 31d"),
-        (redated("setday,1 -monsum", "time: mean"), "is a sum over 31d"),
-        (redated("setday,1 -monmean", "time: sum"), "mean of shorter sums"),
-    ],
+    ("total", "at_midnight"), [("no", 1.5), (6 * 3600, 2)], ids=["a mean", "a quarter"]
 )
-def test_its_totals_are_known_without_bounds_too(files, why, tmp_path):
-    with pytest.raises(ConfigError, match=why):
-        opened(files, tmp_path, rain("1d"), stamped="start")
+@pytest.mark.parametrize("method", ["", "time: mean", "time: sum"])
+def test_a_days_sum_that_was_divided_is_what_the_user_says(method, total, at_midnight, tmp_path):
+    history = "Mon: cdo divc,4 -settime,12:00:00 -daysum a.nc b.nc"
+    files = monthly(method, None, np.arange(4) + 0.5, history)
+    data = answered(files, tmp_path, rain("6h"), [TOTAL], totals={"x": total})
+    assert put(data, [1]) == [at_midnight]
+
+
+def test_a_quarter_of_a_daily_total_is_put_every_six_hours(tmp_path):
+    days = np.arange(4.0)[:, None] + [0, 1]
+    files = monthly("time: sum", days, history="Mon: cdo -divc,4 -daysum a.nc b.nc")
+    data = answered(files, tmp_path, rain("6h"), [TOTAL], totals={"x": 6 * 3600})
+    assert put(data, [0, 0.75, 1]) == [1, 1, 2]
 
 
 @pytest.mark.parametrize(
     "files",
     [
-        redated("inttime,2030-01-01,00:00:00,1mon -monmean"),
-        redated("selday,1 -daymean"),
-        redated("sub a.nc -timmean"),
-        redated("sub s.nc -monmean"),
-        redated("ifthen m.nc -sub s.nc -monmean"),
-        redated("-ifthen -gtc,0 -monmean ice.nc"),
-        redated("ifthen -gt ice.nc -monmean ice.nc"),
-        redated("sub s.nc -ifthen m.nc -monmean"),
-        [each.rename(x="y").assign(x=each.x) for each in redated("setday,1 -monmean")],
-        redated("setday,1 -monmean", "time: point"),
+        redated("mul -gtc,1 -setday,1 -monsum a.nc -setday,1 -monsum"),
+        redated("mul -setctomiss,0 -gtc,0 -topo -setday,1 -monsum"),
+        redated("setday,1 -monsum"),
+        redated("setday,1 -monsum", "time: mean"),
+        redated("setday,1 -monsum", "time: point"),
+        redated("setday,1 -monmean", "time: sum"),
     ],
 )
-def test_other_records_with_no_bounds_stay_snapshots(files, tmp_path):
-    assert put(opened(files, tmp_path, rain("1d")), MONTHS[:-1]) == NUMBERS
-
-
-@pytest.mark.parametrize("command", ["setday,1 -monmean", "ifthen m.nc -setday,1 -monmean"])
-def test_the_option_overrules_a_history(command, tmp_path):
-    with pytest.raises(ConfigError, match="give --stamped instant"):
-        opened(redated(command), tmp_path, rain("1d"))
-    (other := tmp_path / "other").mkdir()
-    data = opened(redated(command), other, rain("1d"), stamped="instant")
+def test_totals_without_bounds_need_both_words(files, tmp_path):
+    data = answered(files, tmp_path, rain("1month"), [STAMPED, TOTAL], stamped="start", **WHOLE)
     assert put(data, MONTHS[:-1]) == NUMBERS
-
-
-@pytest.mark.parametrize(
-    "mask",
-    [
-        "ifnotthen m.nc",
-        "-ifthen -gtc,0 -timmean m.nc",
-        "ifthen -gt m.nc -timmean m.nc",
-        "ifthen -ltc,0 -topo,a.nc",
-    ],
-)
-def test_masked_means_are_asked_about(mask, tmp_path):
-    with pytest.raises(ConfigError, match="--stamped start"):
-        opened(redated(f"{mask} -setday,1 -monmean"), tmp_path, rain("1d"))
+    with pytest.raises(ConfigError, match="is a sum over 31d"):
+        opened(files, mkdtemp_in(tmp_path), rain("1d"), stamped="start", **WHOLE)
 
 
 def test_means_dated_anew_are_asked_about_if_each_has_its_file(tmp_path):
     (data,) = redated("setday,1 -monmean")
-    with pytest.raises(ConfigError, match="--stamped start"):
+    with pytest.raises(ConfigError, match="--stamped x=start"):
         opened([data.isel(time=[n]) for n in range(12)], tmp_path, rain("1d"))
 
 
 @pytest.mark.parametrize("division", ["divdpm", "divc,30"])
-def test_a_sum_that_was_divided_before_it_was_dated_anew_is_a_mean(division, tmp_path):
-    data = opened(redated(f"setday,1 -{division} -monsum"), tmp_path, rain("1d"), stamped="start")
-    assert put(data, [30.25]) == [1.5]
+def test_a_sum_that_was_divided_before_it_was_dated_anew_may_be_a_mean(division, tmp_path):
+    files, words = redated(f"setday,1 -{division} -monsum"), {"stamped": "start"} | NO_TOTAL
+    assert put(answered(files, tmp_path, rain("1d"), [STAMPED, TOTAL], **words), [30.25]) == [1.5]
+
+
+@pytest.mark.parametrize(
+    ("method", "words", "on_day_31"),
+    [
+        ("time: mean", {"stamped_by_variable": {"x": "instant"}}, 2),
+        ("time: sum", {"stamped_by_variable": {"x": "instant"}}, 2),
+        ("time: point", {"stamped_by_variable": {"x": "start"}}, 1 + 15.5 / 29.5),
+        ("time: sum", NO_TOTAL, 1 + 15.5 / 29.5),
+    ],
+)
+def test_the_options_overrule_any_label(method, words, on_day_31, tmp_path):
+    files = monthly(method, stamps=MONTHS[:-1])
+    assert put(opened(files, tmp_path, rain("1d"), **words), [31]) == [on_day_31]
+
+
+def test_a_part_of_a_day_does_not_pass_for_a_total_that_is_stated_as_daily(tmp_path):
+    files = by_cdo("time: mean", np.arange(6, 96) / 24, range(9))
+    with pytest.raises(ConfigError, match="but the run needs"):
+        opened(files, tmp_path, rain("1d"), totals={"x": DAY})
 
 
 @pytest.mark.parametrize(("day", "stamped"), [(15, None), (1, "start")])
@@ -399,7 +402,7 @@ def test_months_dated_anew_may_keep_their_clocks(day, stamped, tmp_path):
     """CDO dates a month of 6-hourly values at 09:00 or at 21:00, by its length."""
     stamps = np.array(MONTHS[:-1]) + day - 1 + np.where(np.diff(MONTHS) % 2, 9, 21) / 24
     files = monthly("", None, stamps, f"Mon: cdo setday,{day} -monmean a.nc b.nc")
-    assert put(opened(files, tmp_path, rain("1d"), stamped=stamped), [30.25]) == [1.5]
+    assert put(opened(files, tmp_path, rain("1d"), stamped=stamped, **NO_TOTAL), [30.25]) == [1.5]
 
 
 def test_a_mean_of_daily_totals_is_put_daily(tmp_path):
@@ -554,7 +557,7 @@ def test_a_lone_sum_by_cdo_may_be_of_a_part_of_its_day(tmp_path):
 @pytest.mark.parametrize(("stamped", "at_midnight"), [(None, 0), ("middle", 3), ("instant", 2)])
 def test_a_held_climatology_that_is_dated_at_noon_is_asked_about(stamped, at_midnight, tmp_path):
     files = monthly("", None, np.arange(365) + 0.5, "Mon: cdo ydaymean -daymean a.nc b.nc")
-    options = {"between": "hold", "cycle": Years(1), "stamped": stamped}
+    options = {"between": "hold", "cycle": Years(1), "stamped": stamped} | NO_TOTAL
     if stamped:
         assert put(opened(files, tmp_path, rain("1d"), **options), [2]) == [at_midnight]
     else:

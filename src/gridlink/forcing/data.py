@@ -33,18 +33,12 @@ from gridlink.forcing.grid import (
 )
 from gridlink.forcing.input_grids import with_input_grids
 from gridlink.forcing.intervals import adjoining
-from gridlink.forcing.records import (
-    Record,
-    Stamped,
-    placed,
-    refuse_mixed_calendars,
-    refuse_unbounded,
-    refuse_unlabelled,
-)
+from gridlink.forcing.labels import placed
+from gridlink.forcing.records import Record, Stamped, Total, refuse_mixed_calendars
 from gridlink.forcing.region import cells_read
 from gridlink.forcing.series import Between, Series, files_with, find_records, is_held, record_units
 from gridlink.forcing.time_axis import seconds_at
-from gridlink.forcing.totals import refuse_other_periods, without_part_totals
+from gridlink.forcing.totals import refuse_other_periods, with_own_periods, without_part_totals
 from gridlink.forcing.zeros import ZeroCheck
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
@@ -82,6 +76,8 @@ class Forcing:
     stamped_by_variable: Mapping[str, Stamped] = field(default_factory=dict)
     origin: str = ""
     """The files' date at time 0, in a run with no start."""
+    totals: Mapping[str, Total] = field(default_factory=dict)
+    """By variable, the period that one value is the total of."""
 
     def variable(self, name: str) -> str:
         return self.variables.get(name, name)
@@ -106,20 +102,8 @@ class ForcingData:
         widen: bool = False,
     ) -> None:
         run = handle.spec()
-        producers = [name for name, spec in run.components.items() if spec.outputs]
-        if component not in producers:
-            raise ConfigError(
-                f'No component "{component}" has outputs. {suggestion(component, producers)}'
-            )
-        spec = run.components[component]
-        names = [name for output in spec.outputs.values() for name in output.fields]
-        for name in forcing.variables.keys() - names:
-            raise ConfigError(f'--variable: {component} has no "{name}". {suggestion(name, names)}')
-        variables = list(map(forcing.variable, names))
-        for name in forcing.stamped_by_variable.keys() - variables:
-            raise ConfigError(
-                f'--stamped: no variable "{name}" is put. {suggestion(name, variables)}'
-            )
+        spec = _producer(run, component)
+        variables = _variables(spec, component, forcing)
         if forcing.origin and run.start:
             raise ConfigError("--origin is for a run with no `start`. Leave it out.")
         rank = find_rank(component, spec.ranks)
@@ -163,7 +147,7 @@ class ForcingData:
                 )
         unplaced = [found for fields in records.values() for found in fields.values()]
         units = record_units(run, forcing.cycle)
-        in_place = iter(placed(unplaced, forcing.stamped, units, forcing.stamped_by_variable))
+        in_place = iter(_placed(unplaced, forcing, units))
         records = {key: {name: next(in_place) for name in each} for key, each in records.items()}
         dated = [
             found for fields in records.values() for found in fields.values() if found[0].calendar
@@ -268,6 +252,49 @@ class ForcingData:
         _refuse_unforeseen(fields, (cells == cell) | masked, cells, t)
 
 
+def refuse_missing_words(run: RunSpec, component: str, forcing: Forcing) -> None:
+    """Raises `MissingWords` unless the files and options show what every record is.
+
+    It needs no run, and reads no values. Other faults of the files raise `ConfigError`.
+    """
+    spec = _producer(run, component)
+    files = files_with(_variables(spec, component, forcing), forcing.files)
+    series: list[list[Record]] = []
+    for output in spec.outputs.values():
+        source, first = spec.grids.get(output.grid), forcing.variable(next(iter(output.fields)))
+        if output.grid == SCALARS:
+            check: GridCheck = NoGrid(scalar_grid())
+        elif source:
+            check = GridCheck(Grid.from_file(source.file, **{**source.options, "mask": False}))
+        else:
+            check = GridCheck(Grid.from_file(files[first][0], variable=first, mask=False))
+        series += _records(run, output, (), forcing, files, check).values()
+    _placed(series, forcing, record_units(run, forcing.cycle))
+
+
+def _producer(run: RunSpec, component: str) -> ComponentSpec:
+    producers = [name for name, spec in run.components.items() if spec.outputs]
+    if component not in producers:
+        raise ConfigError(
+            f'No component "{component}" has outputs. {suggestion(component, producers)}'
+        )
+    return run.components[component]
+
+
+def _variables(spec: ComponentSpec, component: str, forcing: Forcing) -> list[str]:
+    """The variables that are put. Raises ConfigError if an option names any other."""
+    names = [name for output in spec.outputs.values() for name in output.fields]
+    for name in forcing.variables.keys() - names:
+        raise ConfigError(f'--variable: {component} has no "{name}". {suggestion(name, names)}')
+    variables = list(map(forcing.variable, names))
+    for option, named in ("--stamped", forcing.stamped_by_variable), ("--total", forcing.totals):
+        for name in named.keys() - variables:
+            raise ConfigError(
+                f'{option}: no variable "{name}" is put. {suggestion(name, variables)}'
+            )
+    return variables
+
+
 def _grids(
     spec: ComponentSpec,
     forcing: Forcing,
@@ -331,14 +358,18 @@ def _eastward(records: Mapping[str, list[Record]], grid: Grid) -> set[str]:
     return names if has_angle and turns(grid.cells().angle) else set()
 
 
+def _placed(series: list[list[Record]], forcing: Forcing, units: str) -> list[list[Record]]:
+    words = forcing.stamped_by_variable, forcing.totals, forcing.between
+    return placed(series, forcing.stamped, units, *words)
+
+
 def _as_put(
     records: list[Record], output: OutputSpec, between: Between, units: str
 ) -> list[Record]:
     if not is_held(records, between):
-        refuse_unlabelled(records)
         return records
-    refuse_unbounded(records)
-    records = without_part_totals(adjoining(records, units), output.every, units)
+    records = with_own_periods(adjoining(records, units), units)
+    records = without_part_totals(records, output.every, units)
     refuse_other_periods(records, output.every, units)
     return records
 

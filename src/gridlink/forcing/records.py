@@ -1,6 +1,6 @@
 """The time for which each record stands, and whether a series of them is whole."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from itertools import groupby, pairwise
 from typing import Any, Literal
@@ -9,12 +9,16 @@ import cftime
 import numpy as np
 
 from gridlink.client.offline.stored_field import StoredField
+from gridlink.config.times.periods import Period
 from gridlink.errors import ConfigError
 from gridlink.forcing.cycle import any_year
+from gridlink.forcing.history import History
 from gridlink.forcing.time_axis import TimeAxis
 
 Stamped = Literal["start", "middle", "end", "instant"]
 """Where in its interval a mean is dated; or that the record is a snapshot."""
+Total = Literal["record", "no"] | Period
+"""What one value is the total of: its record's interval, nothing, or a period within that."""
 
 _DAY = 86400
 _ALIKE = 1.4
@@ -39,10 +43,22 @@ class Record:
     is_doubtful: bool = False
     within_days: str = ""
     is_unlabelled: bool = False
-    is_inferred: bool = False
+    history: History = History()  # noqa: RUF009 - it is frozen
+    stamp: int = 0
+    """The time that the file gives it."""
+    is_stated_total: bool = False
+    """The user says that each value is the total over its interval, whatever its units."""
+    total_period: Period | None = None
+    """The period that the user says each value is the total of."""
 
     def __str__(self) -> str:
         return f"record {self.number} of {self.field.path}"
+
+    @property
+    def label(self) -> str:
+        """Its `method`, or else what GRIB's step type says. Empty if it has neither."""
+        step = self.field.step_type
+        return self.method or {"instant": "point", "accum": "sum"}.get(step, step)
 
     @property
     def is_statistic(self) -> bool:
@@ -52,6 +68,11 @@ class Record:
     @property
     def is_centred(self) -> bool:
         return abs(self.begin + self.end - 2 * self.time) < (self.end - self.begin) / 8
+
+    @property
+    def is_near_centre(self) -> bool:
+        """Whether it is dated in the middle half of its bounds."""
+        return 2 * abs(self.begin + self.end - 2 * self.time) <= self.end - self.begin
 
     @property
     def fills_its_bounds(self) -> bool:
@@ -71,85 +92,15 @@ def records_of(field: StoredField, axis: TimeAxis) -> list[Record]:
             f"{field.path}: the time of record {wrong.argmax()} is outside its bounds. If one of "
             "them was shifted, shift the other too."
         )
-    rows = np.column_stack([times, ends]).tolist()
+    rows = np.column_stack([times, ends, axis.stamps]).tolist()
     labels = axis.method, axis.calendar, axis.is_doubtful, axis.within_days, axis.is_unlabelled
     return [
-        Record(t, a, b, field, n, *labels, axis.is_inferred) for n, (t, a, b) in enumerate(rows)
+        Record(t, a, b, field, n, *labels, axis.history, stamp)
+        for n, (t, a, b, stamp) in enumerate(rows)
     ]
 
 
-def placed(
-    series: list[list[Record]],
-    stamped: Stamped | None,
-    units: str,
-    by_variable: Mapping[str, Stamped] = {},
-) -> list[list[Record]]:
-    """All of a component's series, with each mean at the middle of its interval.
-
-    `stamped` is for the means that lack bounds, and are not named in `by_variable`.
-    """
-    if stamped:
-        rest = [r for s in series for r in s if r.calendar and r.field.variable not in by_variable]
-        by_variable = {**by_variable, **dict.fromkeys(_meant_by(stamped, rest), stamped)}
-    found = []
-    for records in series:
-        own = by_variable.get(records[0].field.variable)
-        if not (own or stamped):
-            _refuse_seasons(records, units)
-            _refuse_doubtful(records, units)
-        records = [_as_stated(record, own) for record in records]
-        found.append(_with_intervals(records, own or stamped, units))
-    return found
-
-
-def _meant_by(stamped: Stamped, records: list[Record]) -> set[str]:
-    """The variables for which a `--stamped` that names none is given, if that is beyond doubt.
-
-    In a file whose `cell_methods` name means, a variable with none is a snapshot, as CF has it.
-    """
-    if stamped == "instant":
-        silent = {r.field.variable for r in records if not (r.method or r.field.step_type)}
-        return silent | {r.field.variable for r in records if r.begin == r.end}
-    bare = [r for r in records if r.begin == r.end]
-    means = {r.field.variable for r in bare if _as_stated(r, None).is_statistic}
-    by_cf = {r.field.path for r in bare if r.is_statistic}
-    fields = {r.field for r in records if not r.method and r.field.path not in by_cf}
-    unsaid = {field.variable for field in fields if not field.step_type}
-    if unsaid and len(means | unsaid) > 1:
-        raise ConfigError(
-            f'--stamped {stamped} may not be meant for every variable: "{min(unsaid)}" does not '
-            "say whether it is a mean. Name the means, as in --stamped "
-            f"{','.join(sorted(unsaid))}={stamped}, and snapshots with --stamped VARIABLE=instant."
-        )
-    if (bare or fields) and not means | unsaid:
-        raise ConfigError(
-            f"--stamped {stamped} would date nothing: by its cell_methods or GRIB_stepType, each "
-            "variable is a snapshot, or else has time bounds. Leave it out, or name those that "
-            f"are means after all, with --stamped VARIABLE={stamped}."
-        )
-    return unsaid
-
-
-def _as_stated(record: Record, stamped: Stamped | None) -> Record:
-    """The option overrules GRIB's label, which tools leave in place when they take means.
-
-    It also overrules a history, which may be another variable's.
-    """
-    if record.is_inferred and stamped == "instant":
-        return replace(record, method="point")
-    is_mean = (stamped or record.field.step_type or "instant") != "instant"
-    if stamped and record.method and record.is_statistic != is_mean:
-        raise ConfigError(
-            f'--stamped {stamped} contradicts {record.field}, which is a "time: {record.method}". '
-            "Correct the option, or the variable's cell_methods."
-        )
-    if is_mean and record.calendar and not record.method:
-        method = "sum" if record.field.step_type == "accum" else "mean"
-        return replace(record, time=(record.begin + record.end) // 2, method=method)
-    return replace(record, method="point") if stamped == "instant" else record
-
-
-def _refuse_seasons(records: list[Record], units: str) -> None:
+def refuse_seasons(records: list[Record], units: str) -> None:
     """CDO dates the seasons of a climatology by their last records, and gives them no bounds."""
     if len(records) != 4 or any(r.begin != r.end for r in records):
         return
@@ -164,7 +115,7 @@ def _refuse_seasons(records: list[Record], units: str) -> None:
         )
 
 
-def _refuse_doubtful(records: list[Record], units: str) -> None:
+def refuse_doubtful(records: list[Record], units: str) -> None:
     """Only at the middle of its interval does a mean stand where a snapshot would."""
     first, times = records[0], np.array([record.time for record in records])
     if len(records) < 2 or first.field.step_type or not any(r.is_doubtful for r in records):
@@ -173,7 +124,7 @@ def _refuse_doubtful(records: list[Record], units: str) -> None:
         return
     with any_year():
         dates = cftime.num2date(times, units, first.calendar)
-    if first.begin < first.end or not _is_in_the_middle(dates, int(np.diff(times).min())):
+    if first.begin < first.end or not is_in_the_middle(dates, int(np.diff(times).min())):
         raise _doubt(first)
 
 
@@ -185,12 +136,17 @@ def refuse_unbounded(records: Sequence[Record]) -> None:
 
 
 def _doubt(first: Record) -> ConfigError:
-    name = first.field.variable
     return ConfigError(
         f"{first.field} may be a climatology, and does not show whether its records are "
-        f"snapshots or means. For snapshots, give --stamped {name}=instant. For means, say "
-        f"where each is dated in its interval: --stamped {name}=start, middle or end. CDO "
-        "dates a mean of snapshots at the end."
+        f"snapshots or means. {how_to_stamp(first.field.variable)} CDO dates a mean of snapshots "
+        "at the end."
+    )
+
+
+def how_to_stamp(variable: str) -> str:
+    return (
+        f"For snapshots, give --stamped {variable}=instant. For means, say where each is dated in "
+        f"its interval: --stamped {variable}=start, middle or end."
     )
 
 
@@ -212,22 +168,30 @@ def clock(date: Any) -> int:
     return int(3600 * date.hour + 60 * date.minute + date.second)
 
 
-def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) -> list[Record]:
+def without_bounds(records: list[Record]) -> list[Record]:
+    """The records that have no bounds, or none if only the first and last lack them.
+
+    At a file's end, CDO may have had only one stamp for a period.
+    """
+    bare = [record for record in records if record.begin == record.end]
+    is_at_the_ends = len(records) > 2 and bare == [records[0], records[-1]]
+    return [] if len(bare) < 2 or is_at_the_ends else bare
+
+
+def with_intervals(records: list[Record], stamped: Stamped | None, units: str) -> list[Record]:
     """Gives bounds to means that have none. Only a stamp in the middle shows where they lie."""
-    bare = [r for r in records if r.begin == r.end and r.is_statistic]
-    if len(bare) < 2 or (len(records) > 2 and bare == [records[0], records[-1]]):
-        return records  # At a file's end, CDO may have had only one stamp for a period.
+    bare = [record for record in without_bounds(records) if record.is_statistic]
+    if len(bare) < 2:
+        return records
     times = np.array([record.time for record in bare])
     dates = cftime.num2date(times, units, bare[0].calendar)
     steps = np.diff(times)
-    months = _months_in(int(steps.min()))
-    if not (stamped or _is_in_the_middle(dates, int(steps.min()))):
+    months = months_in(int(steps.min()))
+    if not (stamped or is_in_the_middle(dates, int(steps.min()))):
         raise ConfigError(
             f'{bare[0].field.path}: "{bare[0].field.variable}" is a {bare[0].method} over time, '
             "but has no time bounds to say over which. Say where in its interval each record is "
             "dated, with --stamped start, middle or end."
-            + " If the file's history misleads, and they are snapshots, give --stamped instant."
-            * bare[0].is_inferred
         )
     share = {"start": 0.0, "middle": 0.5, "end": 1.0}[stamped or "middle"]
     if months and _follows_months(dates, steps, months, share):
@@ -244,14 +208,14 @@ def _with_intervals(records: list[Record], stamped: Stamped | None, units: str) 
     return sorted((moved.get(r.time, r) for r in records), key=lambda record: record.time)
 
 
-def _months_in(step: int) -> int:
+def months_in(step: int) -> int:
     """0 unless it is a whole number of them. `cdo setday` leaves each record its own clock."""
     months = round(step / _DAY / 30)
     return months if 28 * months - 1 < step / _DAY < 31 * months + 1 else 0
 
 
-def _is_in_the_middle(dates: Any, step: int) -> bool:
-    if (months := _months_in(step)) == 12:
+def is_in_the_middle(dates: Any, step: int) -> bool:
+    if (months := months_in(step)) == 12:
         return all((6, 29) <= (date.month, date.day) <= (7, 3) for date in dates)
     if months:
         return all(14 <= date.day <= 17 for date in dates)

@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
-from functools import cache, lru_cache
+from functools import lru_cache
 from math import prod
 from pathlib import Path
 from typing import Any, Literal
@@ -28,8 +28,7 @@ from gridlink.forcing.records import (
     refuse_repeats,
 )
 from gridlink.forcing.time_axis import UNDATED, own_or_shared, read_axis
-from gridlink.forcing.totals import is_total, refuse_means_of_totals
-from gridlink.grids.arrays import Ints
+from gridlink.forcing.totals import is_total
 from gridlink.grids.files.netcdf import open_file
 from gridlink.util.wording import suggestion
 
@@ -65,7 +64,6 @@ def find_records(
     records: list[Record] = []
     fields: list[StoredField] = []
     dated, axes = [], []
-    all_stamps = cache(lambda: _stamps(run, paths, variable, spec, grid, yearly))
     for path in paths:
         with open_file(path) as file:
             field = StoredField(file, variable, spec, grid)
@@ -78,11 +76,10 @@ def find_records(
                     '"days since 2030-01-01".'
                 )
             if field.time_dimension or (field.time_coordinate and len(paths) > 1):
-                axis = read_axis(run, file, variable, field.time_coordinate, yearly, all_stamps)
+                axis = read_axis(run, file, variable, field.time_coordinate, yearly)
                 if field.shared_time:
-                    shared = read_axis(run, file, variable, field.shared_time, yearly, all_stamps)
+                    shared = read_axis(run, file, variable, field.shared_time, yearly)
                     axis = own_or_shared(file, field, axis, shared)
-                refuse_means_of_totals(file, field, axis)
                 axes.append(folded(file, axis, record_units(run, cycle), cycle, len(paths)))
                 dated.append(field)
             else:
@@ -98,22 +95,6 @@ def find_records(
     refuse_repeats(records)
     refuse_mixed_calendars(records)
     return records
-
-
-def _stamps(
-    run: RunSpec,
-    paths: Sequence[Path],
-    variable: str,
-    spec: FieldSpec,
-    grid: GridCheck,
-    yearly: bool,
-) -> Ints:
-    stamps: list[int] = []
-    for path in paths:
-        with open_file(path) as file:
-            if name := StoredField(file, variable, spec, grid).time_coordinate:
-                stamps += read_axis(run, file, variable, name, yearly).stamps.tolist()
-    return np.array(stamps, np.int64)
 
 
 def _are_copies(constants: Sequence[StoredField]) -> bool:

@@ -2,7 +2,6 @@
 
 import re
 import warnings
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -13,14 +12,8 @@ import numpy as np
 from gridlink.client.offline.stored_field import StoredField
 from gridlink.config.spec import RunSpec
 from gridlink.dates import DAY, time_units
-from gridlink.forcing.cell_methods import (
-    after_cdo,
-    is_snapshot_by_default,
-    over_its_bounds,
-    periods_by_cdo,
-    time_methods,
-    unbounded_after_cdo,
-)
+from gridlink.forcing.cell_methods import is_snapshot_by_default, over_its_bounds, time_methods
+from gridlink.forcing.history import History, history_of
 from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.files.coordinates import bounds_of
 from gridlink.grids.files.netcdf import File
@@ -53,24 +46,11 @@ class TimeAxis:
     """Nothing in the file says whether it has means or snapshots."""
     is_doubtful: bool = False
     """It may be a climatology, and does not say whether it has means or snapshots."""
-    periods: Ints | None = None
-    """With no bounds: a step from each stamp, if CDO's history shows a statistic that long."""
-    is_inferred: bool = False
-    """Only that history tells its `method`."""
+    history: History = History()  # noqa: RUF009 - it is frozen
 
 
-def read_axis(
-    run: RunSpec,
-    file: File,
-    variable: str,
-    name: str,
-    yearly: bool,
-    all_stamps: Callable[[], Ints] = lambda: np.zeros(0, np.int64),
-) -> TimeAxis:
-    """`name` is the coordinate. If the records repeat `yearly`, their calendar may be any.
-
-    Only `all_stamps`, those of all the variable's files, show how far apart single records lie.
-    """
+def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) -> TimeAxis:
+    """`name` is the coordinate. If the records repeat `yearly`, their calendar may be any."""
     _refuse_forecast(file, variable, name)
     stamps = file.numbers(name).reshape(-1)
     seasons = file.text(name, "climatology")
@@ -106,11 +86,18 @@ def read_axis(
     has_bounds, methods = (seconds[:, 1] < seconds[:, 2]).any(), time_methods(file, variable, name)
     method, labels = over_its_bounds(methods), file.text(variable, "cell_methods").lower()
     is_unlabelled = not (method or is_snapshot_by_default(file, variable, name))
-    stated, periods = method, None if bounds else periods_by_cdo(file, seconds[:, 0], all_stamps)
-    if has_bounds:
-        method = after_cdo(file, variable, method, seconds[:, 0], seconds[:, 1:])
-    elif periods is not None:
-        method = unbounded_after_cdo(file, variable, method, periods)
+    history = history_of(file, variable)
+    is_point = method == "point" or (
+        not method and file.text(variable, "GRIB_stepType") == "instant"
+    )
+    if (
+        has_bounds
+        and history.is_plain_sum
+        and history.may_have_summed(file.text(variable, "units"))
+    ):
+        method = "sum"
+    elif has_bounds and is_point and history.has_only_statistics and not _are_amid(seconds):
+        method = "mean"
     return TimeAxis(
         seconds[:, 0],
         seconds[:, 1:] if has_bounds else None,
@@ -119,9 +106,17 @@ def read_axis(
         is_climatology=seasons in file,
         within_days=methods[0] if methods and re.search("(within|over) days", labels) else "",
         is_unlabelled=is_unlabelled,
-        periods=periods,
-        is_inferred=bool(method) and not (stated or has_bounds),
+        history=history,
     )
+
+
+def _are_amid(seconds: Ints) -> bool:
+    """Whether each stamp, in the first column, lies near the middle of the bounds after it.
+
+    A mean that CDO dated amid its snapshots stays there: their own bounds may all lie to one side.
+    """
+    stamps, bounds = seconds[:, 0], seconds[:, 1:]
+    return bool((4 * abs(stamps - bounds.mean(axis=1)) <= np.ptp(bounds, axis=1)).all())
 
 
 def seconds_at(date: str, calendar: str) -> int:

@@ -1,13 +1,13 @@
 from pathlib import Path
-from typing import Annotated, Any, Literal, get_args
+from typing import Annotated, Literal
 
-import typer
-from typer import Argument, Option
+from typer import Argument, Context, Option
 
-from gridlink.cli.options import Folder, duration, model_time
+from gridlink.cli.options import Folder, duration
 
 
 def command(
+    context: Context,
     component: Annotated[str, Argument(help="The component of the run file to stand in for.")],
     files: Annotated[list[Path], Argument(help="netCDF files, split by time or by variable.")],
     folder: Folder,
@@ -24,6 +24,13 @@ def command(
             metavar="[VARIABLES=]WHERE",
             help="Where a mean with no time bounds is dated: start, middle or end. A snapshot is "
             "instant.",
+        ),
+    ] = None,
+    total: Annotated[
+        list[str] | None,
+        Option(
+            metavar="VARIABLES=PERIOD",
+            help="What one value is the total of: record, a duration such as 1h, or no.",
         ),
     ] = None,
     origin: Annotated[
@@ -57,32 +64,7 @@ def command(
     """Put a netCDF time series as a component's outputs, for a forced run."""
     from gridlink import RunHandle
     from gridlink.apps.stand_in import stand_in
-    from gridlink.forcing import Forcing, parse_cycle
-    from gridlink.forcing.records import Stamped
+    from gridlink.cli.forcing_options import forcing_of
 
-    pairs = [entry.partition("=") for entry in variable or []]
-    if not all(all(pair) for pair in pairs):
-        raise typer.BadParameter("Write FIELD=VARIABLE, as in sst=tos.", param_hint="--variable")
-    names = {field: name for field, _, name in pairs}
-    try:
-        period = parse_cycle(cycle) if cycle else 0
-    except ValueError as error:
-        raise typer.BadParameter(
-            f"{error} Whole years are 1y, 2y and so on.", param_hint="--cycle"
-        ) from None
-    stamps: dict[str, Any] = {}
-    for entry in stamped or []:
-        variables, _, where = entry.rpartition("=")
-        for name in variables.split(","):
-            if where not in get_args(Stamped) or stamps.setdefault(name, where) != where:
-                raise typer.BadParameter(
-                    "Give one of start, middle, end and instant, alone or as in rain,snow=end.",
-                    param_hint="--stamped",
-                )
-    others = stamps.pop("", None)
     handle = RunHandle(folder)
-    last = None if until is None else model_time(handle.spec(), until, "--until")
-    forcing = Forcing(
-        files, names, between, period, last, others, max_gap or 0, keep_mask, stamps, origin
-    )
-    stand_in(handle, component, forcing)
+    stand_in(handle, component, forcing_of(handle.spec, context.params))
