@@ -83,11 +83,14 @@ def mean_and_unlabelled():
 
 
 def test_stamped_leaves_the_snapshots_beside_a_mean(tmp_path):
-    text = run_file('["x", "y"]', start="2030-01-02")
-    mean, snapshot = mean_and_unlabelled()
-    data = opened([mean.merge(snapshot)], tmp_path, text, stamped="end")
-    assert put(data, [0, 1]) == [1, 2]
-    assert put(data, [0, 1], "y") == [1, 2]
+    mean, unlabelled = (
+        each.assign_coords(time=each.time.copy(data=each.time / 4))
+        for each in mean_and_unlabelled()
+    )
+    text = run_file('["x", "y"]', "6h", start="2030-01-01 06:00")
+    data = opened([mean.merge(unlabelled)], tmp_path, text, stamped="end")
+    assert put(data, [0, 0.25]) == [1, 2]
+    assert put(data, [0, 0.25], "y") == [1, 2]
 
 
 def test_stamped_is_refused_where_another_file_may_hold_means_or_snapshots(tmp_path):

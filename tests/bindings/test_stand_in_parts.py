@@ -18,6 +18,7 @@ ranks = 1
 inputs.in = { from = "sea.out", method = "conservative2" }
 """
 DAYS = "time", [0, 1], {"units": "days since 2030-01-01"}
+SNAPSHOTS = "--stamped", "instant"
 REGION = gridlink.Grid.rectilinear(np.linspace(-4, 3.3, 12), np.linspace(48, 55, 9))
 
 
@@ -27,7 +28,7 @@ def forcing(tmp_path):
     x[:, 195:198, :3] = np.nan
     axes = {"time": DAYS, "lat": 89.9 - np.arange(900) / 5, "lon": 0.1 + np.arange(1800) / 5}
     xarray.Dataset({"x": (("time", "lat", "lon"), x)}, axes).to_netcdf(tmp_path / "x.nc")
-    return gridlink_command("stand-in", "sea", tmp_path / "x.nc")
+    return gridlink_command("stand-in", "sea", tmp_path / "x.nc", *SNAPSHOTS)
 
 
 def test_a_region_across_the_files_ends_has_the_bits_of_the_whole(start_run, forcing):
@@ -55,7 +56,7 @@ def test_scalars_come_from_a_series_with_no_grid(start_run, tmp_path):
     data.to_netcdf(tmp_path / "x.nc")
     refused = run.start(gridlink_command("stand-in", "sea", tmp_path / "reversed.nc"))
     assert refused.wait() and "levels in another order" in refused.output
-    run.start(gridlink_command("stand-in", "sea", tmp_path / "x.nc")).result()
+    run.start(gridlink_command("stand-in", "sea", tmp_path / "x.nc", *SNAPSHOTS)).result()
     with run.join("coast") as link:
         frames = [link.get("in", t) for t in (0, 86400)]
     assert [(f["x"].item(), f["z"].tolist()) for f in frames] == [(400, [1, 2]), (401, [3, 4])]

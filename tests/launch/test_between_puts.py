@@ -173,7 +173,7 @@ def write_puts(path, times):
 
 def test_a_stand_in_puts_at_the_end_and_a_recording_replays(experiment):
     write_puts(experiment.path / "air.nc", PUTS[:9])
-    experiment.edit(f"{MODEL} early", "gridlink stand-in air air.nc")
+    experiment.edit(f"{MODEL} early", "gridlink stand-in air air.nc --stamped instant")
     experiment.edit(MODEL, f"gridlink record recording -- {MODEL}")
     check(experiment.job("--for", "1d", status=75), 0, DAY)
     check(experiment.job(), DAY, 2 * DAY)
@@ -185,7 +185,7 @@ def test_a_stand_in_puts_at_the_end_and_a_recording_replays(experiment):
 def test_a_stand_ins_checkpoints_are_cuts_when_the_run_recovers_together(experiment, hours):
     write_puts(experiment.path / "air.nc", PUTS[:9])
     experiment.edit(*TOGETHER)
-    experiment.edit(f"{MODEL} early", "gridlink stand-in air air.nc")
+    experiment.edit(f"{MODEL} early", "gridlink stand-in air air.nc --stamped instant")
     experiment.edit('"1d"', f'"{hours}h"')
     experiment.edit('"24h"', '"8h"')
     check(experiment.job("--for", "8h", status=75), 0, 8 * HOUR)

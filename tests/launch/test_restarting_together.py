@@ -115,7 +115,7 @@ def with_a_stand_in(start_run):
         """inputs.sun = "sun.out"
 [components.sun]
 ranks = 5
-command = "gridlink stand-in sun sun.nc"
+command = "gridlink stand-in sun sun.nc --stamped instant"
 outputs.out = { every = "1d", fields = ["x"] }
 [components.air]""",
     )

@@ -11,7 +11,7 @@ AIR = f"""
 run = {{ start = "2030-01-01", end = "4d" }}
 [components.air]
 ranks = 1
-command = "{sys.executable} -m gridlink stand-in air forcing.nc"
+command = "{sys.executable} -m gridlink stand-in air forcing.nc --stamped instant"
 checkpoint_every = "4d"
 outputs.state = {{ every = "1d", fields = ["x"] }}
 outputs.water = {{ every = "1d", fields = ["y"] }}

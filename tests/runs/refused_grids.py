@@ -77,7 +77,11 @@ def lay_out(place, shift=0):
         time=("time", np.arange(4), {"units": "days since 2030-01-01"}),
         lon=("lon", np.arange(5, 360, 10)),
         lat=("lat", np.arange(-85, 90, 10), {"long_name": "nominal latitude"}),
-        x=("time lat lon", np.arange(4 * 18 * 36).reshape(4, 18, 36) % 101),
+        x=(
+            "time lat lon",
+            np.arange(4 * 18 * 36).reshape(4, 18, 36) % 101,
+            {"cell_methods": "time: point"},
+        ),
     )
     east = {"units": "degrees_east"}
     north = {"units": "degrees_north"}

@@ -35,7 +35,7 @@ begin = "2d"
 end = "2030-01-10"
 [components.sea]
 ranks = 1
-command = "gridlink stand-in sea sea.nc"
+command = "gridlink stand-in sea sea.nc --stamped instant"
 outputs.out = { every = "6h", fields = ["x"] }
 [components.archiver]
 ranks = 1

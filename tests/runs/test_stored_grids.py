@@ -45,7 +45,8 @@ def force(run, until, *options):
         {"sst": (("time", "lat", "lon"), sst), "t2m": (("time", "lat", "lon"), t2m)},
         {"time": time, "lat": [-45.0, 45], "lon": [45.0, 135, 225, 315]},
     ).to_netcdf(run.path / "in.nc")
-    command = gridlink_command("stand-in", "files", "in.nc", "--until", until, *options)
+    options = "--stamped", "instant", "--until", until, *options
+    command = gridlink_command("stand-in", "files", "in.nc", *options)
     return run.start(command, rank=0, env={"PYTHONPATH": os.environ.get("PYTHONPATH", "")}).result()
 
 
