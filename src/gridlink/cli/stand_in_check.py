@@ -4,7 +4,7 @@ import glob
 import os
 import re
 import shlex
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from itertools import takewhile
 from pathlib import Path
@@ -13,7 +13,6 @@ from typing import Any
 
 import typer
 
-from gridlink.cli.commands import stand_in
 from gridlink.config.cuts import own_program
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
@@ -23,11 +22,13 @@ _UsageError: Any = typer.BadParameter.__base__
 """Typer raises it for an unknown option too, but does not export it."""
 
 
-def check_stand_ins(run: RunSpec, home: Path, has_begun: bool) -> Iterator[str]:
+def check_stand_ins(
+    run: RunSpec, home: Path, has_begun: bool, command: Callable[..., None]
+) -> Iterator[str]:
     """Lines for people. Raises one ConfigError with all the questions about all the stand-ins.
 
     `home` is the run file's folder. A run that `has_begun` may keep a grid that a new one would
-    refuse, so other faults of its files are only reported.
+    refuse, so other faults of its files are only reported. `command` has the stand-in's options.
     """
     faults = []
     for name, spec in run.components.items():
@@ -37,7 +38,7 @@ def check_stand_ins(run: RunSpec, home: Path, has_begun: bool) -> Iterator[str]:
 
         key = f"components.{name}.command"
         try:
-            yield f"{key}: {_check(run, spec, home / (spec.cwd or ''))}"
+            yield f"{key}: {_check(run, spec, home / (spec.cwd or ''), command)}"
         except ConfigError as error:
             if has_begun and not isinstance(error, MissingWords):
                 yield f"{key}: {error}"
@@ -47,7 +48,7 @@ def check_stand_ins(run: RunSpec, home: Path, has_begun: bool) -> Iterator[str]:
         raise ConfigError("\n".join(faults))
 
 
-def _check(run: RunSpec, spec: ComponentSpec, place: Path) -> str:
+def _check(run: RunSpec, spec: ComponentSpec, place: Path, command: Callable[..., None]) -> str:
     """Says what was found. `place` is the folder in which the command runs."""
     from gridlink.cli.forcing_options import forcing_of
     from gridlink.forcing import refuse_missing_words
@@ -55,7 +56,7 @@ def _check(run: RunSpec, spec: ComponentSpec, place: Path) -> str:
     if (words := _arguments(spec)) is None:
         return "its files are not checked, since only the shell can tell its arguments."
     app = typer.Typer(add_completion=False)
-    app.command()(stand_in.command)
+    app.command()(command)
     try:
         options = (
             typer.main.get_command(app).make_context("stand-in", ["--dir", ".", *words]).params

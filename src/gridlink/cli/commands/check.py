@@ -20,6 +20,7 @@ def command(
     remask: Remask = False,
 ) -> None:
     """Validate a run file or a namcouple and show how it was understood."""
+    from gridlink.cli.commands import stand_in
     from gridlink.cli.stand_in_check import check_stand_ins
     from gridlink.config.description import describe
     from gridlink.config.inputs import refuse_unheeded
@@ -44,7 +45,7 @@ def command(
     try:
         for line in check_files(run):
             typer.echo(line)
-        for line in check_stand_ins(run, run_file.parent, has_begun=bool(folder)):
+        for line in check_stand_ins(run, run_file.parent, bool(folder), stand_in.command):
             typer.echo(line)
         if folder:
             from gridlink.cli.own_grids import refuse_other_grids
