@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.identity import Identity
-from gridlink.wire.records import ComponentRecord, DiskState, Mark, Placement, Witnessed
+from gridlink.wire.records import ComponentRecord, DiskState, Mark, Placement, RunRecord, Witnessed
 from gridlink.wire.status import SEEDS
 
 PATIENCE = 10.0
@@ -51,6 +51,26 @@ def identity_by_seeds(
 def keeps_seal(seeds: Mapping[str, BrokerInfo], recorded: Mapping[str, BrokerInfo]) -> bool:
     """Whether any of these seeds has come with the folder that the records know it by."""
     return any(name in recorded and recorded[name].seal == seeds[name].seal for name in seeds)
+
+
+def why_rewind(run: RunRecord, new: Placement, disks: list[tuple[BrokerInfo, DiskState]]) -> str:
+    """Why the run must go back to a cut: the shard has only a restored disk, with no clean end.
+
+    That disk may lack puts that were saved, and nothing else is left to tell. `disks` have its log.
+    """
+    for card, disk in disks:
+        is_source = new.source == card.holder and new.start in ("disk", "rollback")
+        if not (is_source and card.restored_in and disk.generation <= card.restored_in):
+            continue
+        is_lone = sum(other.log_index[0] >= disk.log_index[0] for _, other in disks) == 1
+        is_rewound = run.history > (disk.witnessed.history if disk.witnessed else 0)
+        if is_lone and disk.log_index < new.closed_at and not is_rewound:
+            return (
+                f"the steps of the ranks on {new.shard} are only in {card.data_dir}, which was "
+                "restored from the middle of a job, and so may lack the last puts. Go back to a "
+                "cut with `gridlink rewind`."
+            )
+    return ""
 
 
 def caught_up(old: Placement, disk: DiskState) -> Placement | None:

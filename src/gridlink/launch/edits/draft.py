@@ -204,6 +204,7 @@ class Edit:
                 fence=generation,
                 rewinds=rewinds,
                 start_list=view.run.start_list,
+                needs_rewind=view.run.needs_rewind,
             )
         }
         for shard, epoch in stored_run.epochs.items():
