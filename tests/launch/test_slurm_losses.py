@@ -1,4 +1,4 @@
-"""Losses that one spare does not cover. Slurm notices none of them while the test lasts."""
+"""Losses that one spare does not cover. Slurm notices none of them unless the test tells it."""
 
 import re
 from itertools import cycle
@@ -45,6 +45,9 @@ REBOOT = """
         bash -c 'hostname node6; slurmd -b -D & wait' >node6.log 2>&1 &
     until grep -qi aborting run/logs/srun.brokers.log; do sleep 0.1; done
 """
+GIVEN_UP = """
+    scontrol update nodename=${nodes/ /,} state=down reason=test
+"""
 RECOVERIES = pytest.mark.parametrize("recover", ["", 'storage.recover = "together"\n'])
 
 
@@ -57,6 +60,21 @@ def lose(nodes):
         done | ip -batch -
         for node in $nodes; do kill -STOP $(ip netns pids $node); done # None sees another die.
         for node in $nodes; do kill -KILL $(ip netns pids $node); done
+    """
+
+
+def cut_off(nodes):
+    """Their processes live on, and reach each other and the folder. Their locks are freed."""
+    return f"""
+        nodes="{nodes}"
+        ip link add island type bridge; ip link set island up
+        for n in ${{nodes//node}}; do
+            echo link set cable$n master island; echo link set port$n nomaster
+        done | ip -batch -
+        for node in $nodes; do
+            lock=run/locks/b$((${{node#node}} - 1)).lock
+            cp $lock freed; mv freed $lock
+        done
     """
 
 
@@ -136,11 +154,47 @@ def test_the_brokers_of_an_aborted_step_start_again_in_place(at_step_6, submit, 
 
 def test_spares_replace_both_holders_of_a_synced_shard(at_step_6, submit):  # noqa: F811
     run = at_step_6()
-    steer = SETTLED + PAIRS + lose("$(pairs | grep -vm1 node1)") + said("begins at 4", 4) + FINISH
-    submit(run, nodes=6, spares=3, steer=steer).result()
+    steer = SETTLED + PAIRS + lose("$(pairs | grep -vm1 node1)") + GIVEN_UP
+    submit(run, nodes=6, spares=3, steer=steer + said("begins at 4", 4) + FINISH).result()
     require_finished_in_one_job(run)
     assert "Every component starts again" not in output(run)
     assert all(reads(run, name).count(3) == 1 for name in ("ocean", "atmosphere"))
+
+
+def test_holders_that_may_still_take_puts_are_left_to_the_next_job(at_step_6, submit):  # noqa: F811
+    """Their locks are free, and the run does not rewind by itself."""
+    run = at_step_6(lost="8s")
+    steer = SETTLED + PAIRS + cut_off("$(pairs | grep -vm1 node1)") + said("Submitted batch job 2")
+    submit(run, nodes=4, spares=1, steer=f"{steer} {GIVEN_UP} rm hold-*").result()
+    assert "may only be cut off" in output(run) and "takes its place" not in output(run)
+    assert "All components finished" in (run.path / "slurm-2.out").read_text()
+    assert all(sorted({*reads(run, name)}) == EVERY_STEP for name in ("ocean", "atmosphere"))
+    assert len([*run.dir.glob("data/*/heir-1")]) >= 2
+
+
+def test_holders_that_may_still_take_puts_are_replaced_with_a_rewind(
+    start_run,
+    submit,  # noqa: F811
+    monkeypatch,
+):
+    monkeypatch.setenv("NODES", "6")
+    every = "checkpoint_every = 4"
+    text = coupled(True, 4).replace("60s", "20s").replace(every, every + '\nreplay = "rewind"')
+    (run := start_run(text, up=False)).path.joinpath("hold-ocean-6").touch()
+    steer = SETTLED + PAIRS + cut_off("$(pairs | grep -vm1 node1)") + said("starts again") + FINISH
+    submit(run, nodes=6, spares=3, steer=steer).result()
+    require_finished_in_one_job(run)
+    assert output(run).count("Every component starts again") == 1
+    assert len([*run.dir.glob("data/*/heir-1")]) == 2
+
+
+def test_a_run_that_rewinds_does_not_wait_for_both_holders_locks(at_step_6, submit):  # noqa: F811
+    """A frozen node keeps its locks, as a dead one does until its file server notices."""
+    run = at_step_6('storage.recover = "together"\n', lost="8s")
+    steer = SETTLED + PAIRS + lose("$(pairs | grep -vm1 node1)").replace("KILL", "STOP")
+    submit(run, nodes=6, spares=3, steer=steer + said("starts again") + FINISH).result()
+    require_finished_in_one_job(run)
+    assert reads(run, "ocean")[-8:] == [*range(4, 12)] and reads(run, "ocean").count(3) == 1
 
 
 def test_spares_replace_both_holders_of_a_shard(at_step_6, submit):  # noqa: F811
@@ -179,14 +233,23 @@ def test_a_chain_outlives_both_holders_of_a_shard_that_are_lost_as_a_job_stops(
     assert "All components finished" in (run.path / "slurm-2.out").read_text()
 
 
-def test_puts_that_cannot_be_replayed_outlive_both_their_holders(start_run, submit):  # noqa: F811
+def test_puts_that_cannot_be_replayed_outlive_both_their_holders(start_run, submit, monkeypatch):  # noqa: F811
+    """In the next job the ocean puts nothing, so the viewer's reads come from the lost disks."""
+    monkeypatch.setenv("NODES", "6")
     lingering = ONE_WAY.replace('ocean 12"', 'ocean 12; sleep 1000"').replace('"10s"', '"60s"')
     ocean, _, viewer = lingering.partition("[components.viewer]")
     settings, _, ocean = ocean.partition("[components.ocean]")
     run = start_run(f"{settings}[components.viewer]{viewer}[components.ocean]{ocean}", up=False)
     steer = held(run, 0) + said("4 reads of .sea. behind")
-    steer += PAIRS + lose("$(pairs | grep ^node2)") + "rm hold-*"
-    submit(run, nodes=4, spares=2, steer=steer + said("Submitted batch job 2") + "exit").result()
+    steer += PAIRS + lose("$(pairs | grep ^node2)") + "mv hold-viewer-0 hold-ocean-0" + GIVEN_UP
+    steer += """
+        until [ "$(cat viewer.*.reads | wc -l)" -ge 16 ]; do
+            squeue --noheader | grep -q . || break
+            sleep 0.1
+        done 2>/dev/null
+        exit
+    """
+    submit(run, nodes=4, spares=2, steer=steer).result()
     assert all(reads(run, "viewer", rank)[:4] == [0, 1, 2, 3] for rank in range(4))
     assert "node2, that no spare can replace: ocean has no checkpoint_every" in output(run)
     assert "Submitted batch job 2" in output(run) and "DataLost" not in output(run)
@@ -219,7 +282,8 @@ def test_the_supervisor_asks_for_losses_by_no_broker_that_may_be_among_them(monk
 
     monkeypatch.setattr(admin, "_ask", answer)
     monkeypatch.setattr("gridlink.launch.locks.holder", lambda *_: None)
-    (losses := Losses(folder, Mock(), Mock(), 60))._listen()
+    monkeypatch.setattr("gridlink.launch.locks.has_left", lambda *_: False)
+    (losses := Losses(folder, Mock(nodes=["node0", "node1"]), Mock(), 60))._listen()
     assert ways == {m.GetLosses: "node0:1", m.OfferSpare: "node0:1"}
 
 

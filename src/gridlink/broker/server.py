@@ -63,6 +63,7 @@ def serve(
     identity: Identity,
     why_leave: Callable[[], str],
     ended: Ended,
+    heir: int = 0,
     listen: str = "127.0.0.1",
     port: int = 0,
     advertise: str = "",
@@ -96,6 +97,7 @@ def serve(
         share=share,
         domain=domain,
         command=command,
+        heir=heir,
         started=time.time(),
         job=scheduler_job(),
         identity=identity,
@@ -180,7 +182,7 @@ class Server:
         self._planning_cores = min(8, int(card.cores))  # More would mostly add memory.
         sizes = {"compute": cores, "plan": 2, "disk": 4, "store": 2}
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
-        self._disk = OwnDisk(folder, card.name, lambda: self._hello.run)
+        self._disk = OwnDisk(folder, card.name, lambda: self._hello.run, card.heir)
         digests, marks = self._disk.beside(".digests"), MarkFiles(self._disk)
         self._kept = RecordsFile(self, self._disk) if terms else None
         self.node = Node(

@@ -185,9 +185,12 @@ def standby(
     dead: Iterable[int] = (),
     unused: bool = False,
     via: BrokerInfo | None = None,
+    overdue: Iterable[int] = (),
+    rewinds: bool = False,
 ) -> m.SpareAssignment | None:
-    """The lost machine that this spare is to replace, if there is one."""
-    reply = _ask(folder, m.OfferSpare(1, spare, list(dead), unused), timeout, via)
+    """The lost machine that this spare is to replace, if there is one. See `OfferSpare`."""
+    offer = m.OfferSpare(1, spare, list(dead), unused, list(overdue), rewinds)
+    reply = _ask(folder, offer, timeout, via)
     return reply if isinstance(reply, m.SpareAssignment) else None
 
 

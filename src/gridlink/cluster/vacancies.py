@@ -1,7 +1,11 @@
 """What supervisors are told of the machines that are missing, and which of them a spare gets.
 
 A silence is only reported. A spare gets a name, which ends that broker's life, once the broker has
-no shard's last copy, or once the spare has seen it dead and has its disk.
+no shard's last copy. A spare that takes the broker's disk can have the name in three more cases:
+
+- The broker is known to be dead.
+- Its disk has every put, and it can acknowledge no more, since the shard's other holder has ended.
+- The spare rewinds the run, as it must while two silent holders may still acknowledge puts.
 """
 
 from gridlink.cluster.diagnosis.status import is_unfinished, progress
@@ -12,6 +16,7 @@ from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.shares import ranks_of_share
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo
+from gridlink.wire.records import Placement
 
 _VACANT = 0.1
 """The share of `timeouts.lost` for which a spare waits, if the broker's machine may still be up."""
@@ -66,13 +71,13 @@ class Vacancies:
         view, brokers = self._view, self._brokers
 
         def replaceable(name: str) -> bool:
-            return brokers.known[name].card.life in offer.dead or (
-                self._can_restart(brokers.known[name].card) and can_replace(view, brokers, name)
-            )
+            is_overdue = brokers.known[name].card.life in offer.overdue
+            return self._loses_nothing(name, offer) or (is_overdue and offer.rewinds)
 
         patience = view.spec.lost * _VACANT
         if card := brokers.vacancy(offer.spare, view.run.generation, patience, replaceable):
-            return m.SpareAssignment(offer.ticket, card.name, card.share)
+            needs_rewind = not self._loses_nothing(card.name, offer)
+            return m.SpareAssignment(offer.ticket, card.name, card.share, needs_rewind=needs_rewind)
         for share in self._unclaimed(offer):
             earlier = (r.card for r in brokers.known.values() if not r.draining)
             name = next((card.name for card in earlier if card.share == share), "")
@@ -80,6 +85,20 @@ class Vacancies:
                 self._promised[share] = offer.spare, brokers.ticks
                 return m.SpareAssignment(offer.ticket, name, share, unstarted=True)
         return None
+
+    def _loses_nothing(self, name: str, offer: m.OfferSpare) -> bool:
+        """Whether this spare can replace the broker without losing a put that could be kept."""
+        brokers, card = self._brokers, self._brokers.known[name].card
+
+        def is_final_on_disk(placement: Placement) -> bool:
+            has_ended = (brokers.gone(h) or h.life in offer.dead for h in placement.complete)
+            return placement.synced and any(has_ended)
+
+        if card.life in offer.dead:
+            return True
+        if card.life in offer.overdue:
+            return can_replace(self._view, brokers, name, is_final_on_disk)
+        return self._can_restart(card) and can_replace(self._view, brokers, name)
 
     def _can_restart(self, card: BrokerInfo) -> bool:
         """A shard keeps the name of its ranks' first machine, so it does not say who runs there.

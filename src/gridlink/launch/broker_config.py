@@ -21,12 +21,12 @@ from gridlink.cluster.store.embedded_etcd.seat import Seat
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch import locks, map_digests, stop_note
-from gridlink.launch.liveness import ended
+from gridlink.launch.liveness import ended, may_still_write
 from gridlink.launch.strays import kill_tasks_of
 from gridlink.util.durable import sync_folder
 from gridlink.util.logs import log_as_broker
 from gridlink.util.own_files import PRIVATE, secure_folder
-from gridlink.wire import stamp
+from gridlink.wire import heirs, stamp
 from gridlink.wire.folder import RunFolder, RunManifest
 from gridlink.wire.identity import Identity
 from gridlink.wire.status import SEEDS
@@ -57,6 +57,10 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
     """Its parent's pid, if that runs the machine's ranks. Without it, the machine is lost."""
     grace: float = 0.0
     """Seconds for which it serves on after SIGTERM, which a scheduler sends to a whole job."""
+    is_heir: bool = False
+    """Whether it replaces a lost broker, which may still hold the lock and write to the disk."""
+    restarts_in: int | None = None
+    """At a restart in place, the `heir` on its last card. It then takes the disk from nobody."""
 
     def serve(
         self,
@@ -69,19 +73,25 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
         `failed` is called while the claim is held, since `up` reads the log as soon as it is not.
         """
         from gridlink.broker.server import serve
+        from gridlink.broker.storage import takeover
 
         folder.hold()
-        with locks.claim(folder, self.name), ExitStack() as cleanup:
+        heir = self._folder_to_go_on_in(folder)
+        with locks.claim(folder, self.name, as_heir=heir is None), ExitStack() as cleanup:
             cleanup.push(lambda _, error, __: failed(error) if error else None)
             identity = self._take_disk(folder)
             claimed()
-            if store := self._store(folder):
+            if heir is None:
+                last = folder.card(self.name)
+                heir = takeover.take_over(folder.data_dir(self.name), last.heir if last else 0)
+            if store := self._store(folder, heir):
                 cleanup.callback(store.close)
             view = serve(
                 folder,
                 self.name,
                 machine=self.machine,
                 identity=identity,
+                heir=heir,
                 why_leave=partial(self._why_leave, folder),
                 listen=self.listen,
                 port=self.port,
@@ -94,11 +104,24 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
                 ended=ended,
                 grace=self.grace,
             )
+            with suppress(OSError):  # A predecessor may have made a last file after the takeover.
+                takeover.clear_before(folder.data_dir(self.name), heir)
             run = view.run
             if run.stopping and not self.shared_host:  # `down` may have been given another folder.
                 stop_note.write(folder, stop_note.of(run, view.components))
             if self.keeper and not run.stopping:  # A keeper restarts only a broker that fails.
                 raise GridlinkError(f"Broker {self.name} was ended before its run had stopped.")
+
+    def _folder_to_go_on_in(self, folder: RunFolder) -> int | None:
+        """The number of the disk's newest folder, or None if this process needs a new one."""
+        number = heirs.newest_number(disk := folder.data_dir(self.name))
+        if self.restarts_in is not None:
+            if heirs.claimed_number(disk) > self.restarts_in:
+                raise ConfigError(f"Another broker has taken {disk} over.")
+            return number
+        if not self.is_heir and locks.holder(folder, self.name) is not None:
+            raise locks.already_running(folder, self.name)
+        return None if self.is_heir or may_still_write(folder, self.name) else number
 
     def _take_disk(self, folder: RunFolder) -> Identity:
         disk, own = folder.data_dir(self.name), folder.own_stamp()
@@ -122,14 +145,17 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
         reason = folder.displacement()
         return "" if reason and self.shared_host and locks.supervised(folder) else reason
 
-    def _store(self, folder: RunFolder) -> Store | None:
+    def _store(self, folder: RunFolder, heir: int) -> Store | None:
         seeds = folder.manifest().seeds
         if self.seed is None and (self.shared_host or self.etcd or len(seeds) != SEEDS):
             return None
         if self.shared_host:
             from gridlink.cluster.store.sqlite_store import SqliteStore
 
-            return SqliteStore(lambda: folder.store_file)
+            def is_replaced() -> bool:
+                return heirs.claimed_number(folder.data_dir(self.name)) > heir
+
+            return SqliteStore(lambda: folder.store_file, is_replaced)
         if self.etcd:
             from gridlink.cluster.store.etcd_store import EtcdStore, Login, run_prefix
             from gridlink.cluster.store.etcd_tenancy import Tenancy

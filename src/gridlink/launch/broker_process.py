@@ -29,7 +29,7 @@ class BrokerProcess:
         before, starts = folder.card(config.name), 1
         self._process = self._start()
         try:
-            while folder.card(config.name) == before:
+            while (card := folder.card(config.name)) == before:
                 if (status := self._process.poll()) is not None:
                     if status == os.EX_CONFIG or starts == local.STARTS:
                         words = tail(self._log) or f"{self._log} is empty. Its disk may be full."
@@ -39,6 +39,8 @@ class BrokerProcess:
         except BaseException:
             self.stop()
             raise
+        number = card.heir if card else 0
+        self._config = msgspec.structs.replace(config, is_heir=False, restarts_in=number)
 
     def watch(self) -> bool:
         """False once the broker has ended in good order, or after `down`."""

@@ -28,6 +28,7 @@ from gridlink.launch.strays import all_processes, is_alive, send
 from gridlink.util.durable import sync_folder
 from gridlink.util.logs import tail
 from gridlink.util.threads import ONE_THREAD
+from gridlink.wire import heirs
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
 from gridlink.wire.messages import Relaunch
 
@@ -243,7 +244,7 @@ def brokers_before(folder: RunFolder) -> int:
     if manifest.seeds and cards and not folder.store_file.exists():
         raise ConfigError(f"{folder.path} is one machine's part of a run. Use `gridlink broker`.")
     has_store = folder.store_file.exists() and folder.store_file.stat().st_size
-    if not has_store and any(folder.data_dir("").glob("*/*.shard")):
+    if not has_store and heirs.shard_files(folder.data_dir("")):
         raise ConfigError(
             f"{folder.store_file} is empty or gone, and without it the brokers would overwrite the "
             "steps that they hold. Restore it from a copy, or start the run in a new folder."
@@ -339,7 +340,7 @@ def await_writers(folder: RunFolder, running: Callable[[], bool]) -> bool:
 def _stored_bytes(folder: RunFolder) -> Counter[Path]:
     """For each copy of a shard, since one may remove old files while another is still writing."""
     sizes = Counter[Path]()
-    for file in folder.data_dir("").glob("*/*.shard"):
+    for file in heirs.shard_files(folder.data_dir("")):
         with suppress(OSError):
             sizes[file.with_suffix("").with_suffix("")] += file.stat().st_size
     return sizes

@@ -113,36 +113,46 @@ def linger(folder: RunFolder) -> Callable[[], bool]:
 
 
 @contextmanager
-def claim(folder: RunFolder, broker: str) -> Iterator[None]:
-    """Be this broker. The file is left empty only by an orderly end."""
+def claim(folder: RunFolder, broker: str, as_heir: bool = False) -> Iterator[None]:
+    """Be this broker. The file is left empty only by an orderly end.
+
+    An heir makes a new file, since its predecessor may still hold the old one, or empty it.
+    """
     path = _file(folder, broker)
     path.parent.mkdir(ONLY_OWNER_WRITES, exist_ok=True)
+    if as_heir:
+        path.unlink(missing_ok=True)
     with open(path, "ab", buffering=0, opener=_private) as file:
         try:
             _lock(file, fcntl.F_SETLK)
         except (BlockingIOError, PermissionError):
-            raise ConfigError(f"Broker {broker} is already running in {folder.path}.") from None
+            raise already_running(folder, broker) from None
         file.truncate(0)
         file.write(_boot())
         yield
         outwaiting(file.truncate)(0)
 
 
+def already_running(folder: RunFolder, broker: str) -> ConfigError:
+    return ConfigError(f"Broker {broker} is already running in {folder.path}.")
+
+
 @outwaiting
 def holder(folder: RunFolder, broker: str) -> int | None:
-    """The broker's pid; 0 if it runs where it cannot be signalled; None if it does not run."""
-    try:
-        with open(_file(folder, broker), "rb") as file:
-            kind, *_, pid = _FLOCK.unpack(_lock(file, fcntl.F_GETLK))
-            if kind == fcntl.F_UNLCK:
-                return None
+    """The broker's pid; 0 if it runs where it cannot be signalled; None if it is not seen to run.
+
+    None does not prove that a broker on another host has ended. NFS and Lustre free the locks of a
+    node that they cannot reach, and its processes live on.
+    """
+    with suppress(FileNotFoundError), open(_file(folder, broker), "rb") as file:
+        kind, *_, pid = _FLOCK.unpack(_lock(file, fcntl.F_GETLK))
+        if kind != fcntl.F_UNLCK:
             return max(int(pid), 0) if file.read() == _boot() else 0
-    except FileNotFoundError:
-        return _listener(folder, broker)
+    return _listener(folder, broker)
 
 
 def _listener(folder: RunFolder, broker: str) -> int | None:
-    """Someone may have removed a live broker's lock, taking it for a stale one."""
+    """The pid of a broker that runs on this host, even if its lock was lost or removed."""
     card = folder.card(broker)
     with suppress(OSError):
         if card and folder.data_dir(broker).samefile(card.data_dir):  # A copy has the same cards.
@@ -170,6 +180,14 @@ def require_shared_locks(folder: RunFolder) -> None:
 def crashed(folder: RunFolder, broker: str) -> bool:
     path = _file(folder, broker)
     return holder(folder, broker) is None and (not path.exists() or path.stat().st_size > 0)
+
+
+@outwaiting
+def has_left(folder: RunFolder, broker: str) -> bool:
+    """Whether the broker's last process has noted that it ended in good order."""
+    with suppress(FileNotFoundError):
+        return not _file(folder, broker).read_bytes()  # NFS may answer a `stat` from its cache.
+    return False
 
 
 def running(folder: RunFolder) -> list[str]:

@@ -7,6 +7,7 @@ from gridlink.cluster.admission import marked
 from gridlink.cluster.stopping import loss
 from gridlink.errors import ConfigError, NotSaved
 from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.wire import heirs
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER
 
@@ -17,9 +18,9 @@ def require_two(folder: RunFolder) -> None:
     """Raise `NotSaved` unless every acknowledged put is on two disks."""
     if folder.is_half_edited():  # An edit, which begins only after a `down`, has them all.
         return
-    paths = sorted(folder.data_dir("").glob("*/"))
     unclosed, scarce = [], []
     try:
+        paths = [heirs.newest(disk) for disk in sorted(folder.data_dir("").glob("*/"))]
         listed = [(disk, disk.files()) for disk in map(FolderDisk, paths)]
         marks, placements = list(map(read_marks, paths)), StoredRun(folder).view.placements
         for shard, placement in placements.items():

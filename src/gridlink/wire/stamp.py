@@ -8,6 +8,7 @@ from msgspec import Struct
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.own_files import PRIVATE, secure_folder
+from gridlink.wire import heirs
 from gridlink.wire.identity import Identity
 
 FILE = "stamp.json"
@@ -37,7 +38,7 @@ def write(disk: Path, stamp: Stamp) -> None:
 
 
 def has_data(disk: Path) -> bool:
-    return any(disk.glob("*.shard")) or any(disk.glob("etcd/disk/member"))
+    return any(heirs.newest(disk).glob("*.shard")) or any(disk.glob("etcd/disk/member"))
 
 
 def check(disk: Path, own: Stamp) -> Stamp | None:

@@ -21,8 +21,10 @@ from gridlink.wire.records import Mark, Placement
 log = logging.getLogger(__name__)
 
 _MARK = struct.Struct("<4Q")
-_SUFFIX = ".acked"
+SUFFIX = ".acked"
 _SYNC_AFTER = 1.0
+_READS = 10
+"""Before a mark counts as damaged. A read may meet a write by the disk's last broker."""
 
 
 class Marks(Protocol):
@@ -51,11 +53,11 @@ class MarkFiles:
         epoch, file = self._open.get(shard, (0, None))
         if file is None or epoch != mark.epoch:
             self._disk.require_own()
-            path = self._disk.path / f"{shard}{_SUFFIX}"
+            path = self._disk.path / f"{shard}{SUFFIX}"
             file = SharedFile(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600))
             self._open[shard] = mark.epoch, file
             self._unnamed.add(shard)
-        os.pwrite(file.descriptor, _with_digest(_MARK.pack(*mark)), 0)
+        os.pwrite(file.descriptor, encode(mark), 0)
         if sync:
             os.fdatasync(file.descriptor)
             if shard in self._unnamed:
@@ -66,11 +68,17 @@ class MarkFiles:
 def read_marks(data_dir: Path) -> dict[str, Mark]:
     """Raises `OSError`: without a mark, an old copy of its log would pass for whole."""
     found = {}
-    for file in data_dir.glob(f"*{_SUFFIX}"):
-        content = file.read_bytes()
-        if content == _with_digest(content[: _MARK.size]):
-            found[file.stem] = Mark(*_MARK.unpack_from(content))
+    for file in data_dir.glob(f"*{SUFFIX}"):
+        for _ in range(_READS):
+            content = file.read_bytes()
+            if content == _with_digest(content[: _MARK.size]):
+                found[file.stem] = Mark(*_MARK.unpack_from(content))
+                break
     return found
+
+
+def encode(mark: Mark) -> bytes:
+    return _with_digest(_MARK.pack(*mark))
 
 
 def _with_digest(content: bytes) -> bytes:

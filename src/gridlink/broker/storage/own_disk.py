@@ -1,4 +1,4 @@
-"""A broker's data folder, which is changed only while it is stamped as its run's."""
+"""A broker's data folder. It is changed only while it is its run's, and no heir has taken it."""
 
 import errno
 import threading
@@ -11,24 +11,29 @@ from gridlink.broker.disk import Chunk, FolderDisk
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.last_answer import LastAnswer
-from gridlink.wire import stamp
+from gridlink.wire import heirs, stamp
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import Identity
 
 
 class OwnDisk(FolderDisk):
-    def __init__(self, folder: RunFolder, broker: str, run_id: Callable[[], str]) -> None:
-        """`run_id` gives the run's identity, once the coordinator has let this broker in."""
-        self._folder, self._broker, self._run_id = folder, broker, run_id
+    def __init__(
+        self, folder: RunFolder, broker: str, run_id: Callable[[], str], heir: int = 0
+    ) -> None:
+        """`run_id` gives the run's identity, once the coordinator has let this broker in.
+
+        `heir` is the number of the only folder that this process writes in: see `wire/heirs.py`.
+        """
+        self._folder, self._broker, self._run_id, self._heir = folder, broker, run_id, heir
         super().__init__(self._path)
         self._unused = folder.own_stamp()
-        self._admitted = stamp.read(self._path)
+        self._admitted = stamp.read(folder.data_dir(broker))
         self._turn = threading.Lock()
         self._free = LastAnswer(super().free)
 
     @property
     def _path(self) -> Path:
-        return self._folder.data_dir(self._broker)
+        return heirs.folder_of(self._folder.data_dir(self._broker), self._heir)
 
     @property
     def path(self) -> Path:
@@ -42,6 +47,8 @@ class OwnDisk(FolderDisk):
         if not offset:  # An append goes to a file that is open, and so can reach no other disk.
             self.require_own()
         super().write(shard, number, offset, chunks)
+        if not offset:
+            self.require_no_heir()
 
     def remove(self, shard: str, numbers: Iterable[int]) -> None:
         self.require_own()
@@ -51,9 +58,11 @@ class OwnDisk(FolderDisk):
         return self._free()
 
     def stamp(self) -> None:
-        """Raises `ConfigError` if another run's disk has taken this one's place."""
+        """Raises `ConfigError` if another run's disk is in its place, or an heir has taken it."""
+        if why := self._why_taken():
+            raise ConfigError(why)
         with self._turn:
-            run, path = self._run_id(), self._path
+            run, path = self._run_id(), self._folder.data_dir(self._broker)
             # In this order, since a folder that moves meanwhile only seems to have no stamp.
             if not run or not ((found := stamp.read(path)) or path.exists()):
                 return
@@ -73,6 +82,16 @@ class OwnDisk(FolderDisk):
         except ConfigError as error:
             raise OSError(errno.EPERM, str(error)) from None
 
+    def require_no_heir(self) -> None:
+        """Call this after making a file, which an heir that came meanwhile may have missed."""
+        if why := self._why_taken():
+            raise OSError(errno.EPERM, why)
+
+    def _why_taken(self) -> str:
+        disk = self._folder.data_dir(self._broker)
+        is_taken = heirs.claimed_number(disk) > self._heir
+        return f"another broker has taken {disk} over." if is_taken else ""
+
 
 class _Beside(FolderDisk):
     def __init__(self, own: OwnDisk, suffix: str) -> None:
@@ -88,6 +107,8 @@ class _Beside(FolderDisk):
         if not offset:
             self._own.require_own()
         super().write(shard, number, offset, chunks)
+        if not offset:
+            self._own.require_no_heir()
 
     def remove(self, shard: str, numbers: Iterable[int]) -> None:
         """Durably, since it is a file's absence that tells of a failed write."""

@@ -74,12 +74,14 @@ def read_log(disk: Disk, shard: str, sizes: Mapping[int, int]) -> list[Record]:
         if snapshot := file.earlier_format():
             return [snapshot]
         records, end = [], 0
-        while found := file.record_at(end):
+        while (found := file.record_at(end)) or file.has_record_after(end):
+            # The disk's last broker may have written both records since the first look.
+            if not (found := found or file.record_at(end)):
+                text = "%s: file %d is damaged at byte %d, and is passed over"
+                log.error(text, shard, number, end)
+                return []
             records.append(found[0])
             end = found[1]
-        if file.has_record_after(end):
-            log.error("%s: file %d is damaged at byte %d, and is passed over", shard, number, end)
-            return []
         if records and not file.has_blobs_of(records[-1]):
             records.pop()
         if records:

@@ -51,8 +51,14 @@ class _Worker:
 class SqliteStore:
     votes = None
 
-    def __init__(self, path: Path | Callable[[], Path]) -> None:
-        """A function is asked whenever the file is opened, since its folder may have moved."""
+    def __init__(
+        self, path: Path | Callable[[], Path], is_replaced: Callable[[], bool] = lambda: False
+    ) -> None:
+        """A `path` function is asked whenever the file is opened, since its folder may have moved.
+
+        Once its broker `is_replaced` it writes nothing, or it could lead the next job's run.
+        """
+        self._is_replaced = is_replaced
         self._locate = path if callable(path) else lambda: path
         self._path = self._locate()
         self._turn = threading.Lock()
@@ -88,6 +94,8 @@ class SqliteStore:
         try:
             if self._closed:
                 raise StoreUnavailable(f"{self._path}: the store is closed")
+            if name == "swap" and self._is_replaced():
+                raise StoreUnavailable(f"{self._path}: another broker has taken this one's place")
             self._worker = self._worker or _Worker(os.path.abspath(self._locate()))
             error, result = self._worker.ask((name, arguments))
             if error == sqlite_worker.IO_ERROR:  # Its descriptors may stay stale, so open anew.

@@ -13,6 +13,7 @@ from gridlink.launch.edits import folders
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.own_files import PRIVATE, secure_folder
+from gridlink.wire import heirs
 from gridlink.wire.folder import RunFolder
 
 PREFIX = "before-edit-"
@@ -85,10 +86,10 @@ def move_steps(folder: RunFolder, edited: RunSpec) -> None:
     make_folder(place.path, PRIVATE)
     for disk in folder.data_dir("").glob("*/"):
         make_folder(kept := place.data_dir(disk.name))
-        for file in disk.glob("*.shard"):
+        for file in (steps := heirs.newest(disk)).glob("*.shard"):
             folders.move_file(file, kept)
         sync_folder(kept)
-        sync_folder(disk)
+        sync_folder(steps)
     if folder.inheritance_dir.exists():
         folder.inheritance_dir.rename(place.inheritance_dir)
         sync_folder(place.path)

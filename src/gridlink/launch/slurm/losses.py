@@ -1,15 +1,16 @@
 """Which of a job's nodes are missing, where their ranks and brokers go, and when it must give up.
 
-The coordinator says which brokers are silent. Only a free lock says that one is dead, since a
-broker holds its lock for as long as the file server lets it use its disk. So a broker with a
-shard's last copy is replaced only then, and by one on the same disk. The clock only ends the job.
+The coordinator says which brokers are silent, and which may be replaced (`cluster/vacancies.py`).
+A broker is dead only if Slurm has taken its node from the job, or it has noted its own end. A free
+lock proves nothing, since a file server frees those of a node that is only cut off. It just ends
+the wait for that node early. An heir takes over the disk: see `broker/storage/takeover.py`.
 """
 
 import logging
 import secrets
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -38,12 +39,21 @@ class Move(NamedTuple):
     heir: str
     brokers: list[str]
     struck: list[str]
-    """The components whose ranks go there too."""
+    """The components that must start again: those whose ranks go there too, or that rewind."""
 
 
 class Losses:
-    def __init__(self, folder: RunFolder, job: Job, steps: ComponentSteps, lost: float) -> None:
+    def __init__(
+        self,
+        folder: RunFolder,
+        job: Job,
+        steps: ComponentSteps,
+        lost: float,
+        rewinding: Sequence[str] = (),
+    ) -> None:
+        """A restart of any of the components that are `rewinding` rewinds the whole run."""
         self._folder, self._job, self._steps, self._patience = folder, job, steps, lost
+        self._rewinding = rewinding
         self._notes = NodeNotes(folder)
         self.removed: set[str] = set()
         """The nodes that Slurm has taken from the job."""
@@ -60,7 +70,10 @@ class Losses:
         """The nodes whose brokers have moved while their ranks could not, and when that was."""
         self._moved: set[int] = set()
         """The lives of the brokers that have been moved."""
-        self._dead: set[int] = set()
+        self._overdue: set[int] = set()
+        """The absent lives whose locks are free, or that have been silent for `timeouts.lost`."""
+        self._may_acknowledge: set[int] = set()
+        """The absent lives that can be replaced only together with a rewind."""
         self._offered: set[int] = set()
         """The absent lives whose places the coordinator lets others take."""
         self._seed_silence = self._asked = 0.0
@@ -82,6 +95,11 @@ class Losses:
         """The only one. A login node may not reach it by its own address."""
         card = self._folder.card("b0")
         return card and replace(card, address=self._folder.manifest().outer_seed)
+
+    @property
+    def holds_up_a_shard(self) -> bool:
+        """Whether some shard stands still for want of a missing broker."""
+        return any(each.needed for each in self._absent)
 
     def is_absent(self, card: BrokerInfo) -> bool:
         return self._node_of(card) in self._missing()
@@ -136,13 +154,15 @@ class Losses:
                 continue
             if not is_removed and self._may_be_sound(node, absences):
                 continue
-            is_dead = is_removed or lives <= self._dead
-            is_due = is_dead or any(each.seconds >= self._patience for each in absences)
+            is_due = is_removed or lives <= self._overdue
+            is_due |= any(each.seconds >= self._patience for each in absences)
             if move := self._move(node, is_due):
                 self._homes |= dict.fromkeys(move.brokers, move.heir)
                 self._moved |= lives
                 if self._steps.running_on(node):
                     self._left[node] = time.monotonic() - max([0, *(a.seconds for a in absences)])
+                if move.brokers and lives & self._may_acknowledge:
+                    move = move._replace(struck=sorted({*move.struck, *self._rewinding}))
                 yield move
         self._told &= self._missing().keys()
 
@@ -162,19 +182,27 @@ class Losses:
         if first in self.removed or self._seed_silence > patience:  # as under salloc
             return f"{text}, {first}, which ran the coordinator"
         for node, absences in sorted(self._missing().items()):
-            is_due = node in self.removed or any(each.seconds >= patience for each in absences)
+            is_due = node in self.removed or any(self._is_late(each, patience) for each in absences)
             if is_due and (struck := self._steps.running_on(node)):
                 why = self._steps.why_fixed(struck) or "no other node has room for its ranks"
-                if any(each.needed and each.card.life not in self._dead for each in absences):
+                if node not in self.removed and any(map(self._has_last_copy, absences)):
                     why = "its broker may only be cut off, with the last copy of some steps"
                 return f"{text}, {node}, that no spare can replace: {why}"
         for node, since in sorted(self._left.items()):
             if time.monotonic() - since >= patience and (struck := self._steps.running_on(node)):
                 return f"{text}, {node}, that no spare can replace: {self._steps.why_fixed(struck)}"
         for each in self._absent:
-            if each.needed and each.seconds >= patience:
+            if each.needed and self._is_late(each, patience):
                 return f"{text}, {each.card.machine}, whose broker has not been replaced"
         return ""
+
+    def _is_late(self, absence: Absence, patience: float) -> bool:
+        """In a run that rewinds, a needed broker is replaced after `patience`, which takes time."""
+        is_replaced = patience and absence.needed and self._rewinding
+        return absence.seconds >= patience + (_RESPITE if is_replaced else 0)
+
+    def _has_last_copy(self, absence: Absence) -> bool:
+        return absence.needed and absence.card.life not in self._offered
 
     def _may_be_sound(self, node: str, absences: list[Absence]) -> bool:
         """The brokers of an aborted step do not all go missing in the same instant."""
@@ -237,13 +265,13 @@ class Losses:
     def _node_of(self, card: BrokerInfo) -> str:
         return self._job.nodes[int(card.share.partition("/")[0] or 0)]
 
-    def _look(self, timeout: float, via: BrokerInfo | None = None) -> list[BrokerInfo]:
+    def _look(self, timeout: float, via: BrokerInfo | None = None) -> list[Absence]:
         asked, losses = time.monotonic(), admin.losses(self._folder, timeout, via)
         if asked > self._asked:  # Two threads ask, and the older answer may come last.
             self._asked = asked
             self._absent = [each for each in losses.absent if not each.drained]
             self._ending = set(map(self._node_of, losses.ending))
-        return [each.card for each in self._absent if each.card.share]
+        return [each for each in self._absent if each.card.share]
 
     def _listen(self) -> None:
         """The coordinator tells each spare of one lost broker, so this is a new spare each time.
@@ -254,19 +282,36 @@ class Losses:
         while not self._stopping.wait(_LISTEN_SECONDS):
             with suppress(GridlinkError, OSError):
                 seed = self.seed
-                lives = {card.name: card.life for card in self._look(self._patience, seed)}
+                absent = self._look(self._patience, seed)
+                lives = {each.card.name: each.card.life for each in absent}
                 self._offered = self._offered.intersection(lives.values())
-                self._dead = {
-                    life
-                    for name, life in lives.items()
-                    if life in self._dead or locks.holder(folder, name) is None
-                }
-                while not self._offered.issuperset(lives.values()) and (
-                    vacancy := admin.standby(folder, spare, self._patience, self._dead, via=seed)
-                ):
-                    if vacancy.broker not in lives:  # The next round is given it again.
+                self._may_acknowledge = self._may_acknowledge & self._offered
+                self._overdue = {each.card.life for each in absent if self._is_overdue(each)}
+                dead = [each.card.life for each in absent if self._is_dead(each.card)]
+                while not self._offered.issuperset(lives.values()):
+                    vacancy = admin.standby(
+                        folder,
+                        spare,
+                        self._patience,
+                        dead,
+                        via=seed,
+                        overdue=self._overdue,
+                        rewinds=bool(self._rewinding),
+                    )
+                    # If its absence is news to this round, the next one is given it again.
+                    if not vacancy or vacancy.broker not in lives:
                         break
+                    if vacancy.needs_rewind:
+                        self._may_acknowledge = self._may_acknowledge | {lives[vacancy.broker]}
                     self._offered, spare = self._offered | {lives[vacancy.broker]}, spare + 1
+
+    def _is_overdue(self, absence: Absence) -> bool:
+        if absence.card.life in self._overdue or absence.seconds >= self._patience:
+            return True
+        return locks.holder(self._folder, absence.card.name) is None
+
+    def _is_dead(self, card: BrokerInfo) -> bool:
+        return self._node_of(card) in self.removed or locks.has_left(self._folder, card.name)
 
     def _answer(self) -> None:
         """Time is counted in knocks, since the job may have been suspended."""

@@ -12,7 +12,6 @@ import msgspec
 from msgspec import Struct
 
 from gridlink.errors import GridlinkError
-from gridlink.launch import locks
 from gridlink.launch.broker_config import (
     EVERYWHERE,
     LOOPBACK,
@@ -54,7 +53,7 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
     node, is_first_here = orders.node + place, task == place and not orders.is_heir
     is_seed, seed = is_first_here and not node, folder.manifest().seeds[0]
     first_node, port = split_address(seed)
-    if orders.is_retry and is_silent(seed, _KNOCK_SECONDS):  # Its lock would keep an heir out.
+    if orders.is_retry and is_silent(seed, _KNOCK_SECONDS):
         raise GridlinkError(f"This node cannot reach {seed}, and so starts no broker.")
     config = BrokerConfig(
         name=orders.brokers[task],
@@ -67,7 +66,12 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
         share=f"{node}/{orders.nodes}" if node else "",
         domain=orders.domains[node] if orders.domains else "",
         grace=_GRACE,
+        is_heir=orders.is_heir,
     )
+    if orders.is_retry and (last := folder.card(config.name)):
+        if last.machine != config.machine:
+            raise GridlinkError(f"Broker {config.name} has moved to {last.machine}.")
+        config = msgspec.structs.replace(config, restarts_in=last.heir)
     if is_first_here:
         threading.Thread(target=_note_memory, args=(folder, node), daemon=True).start()
     if is_first_here and node:
@@ -78,11 +82,9 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
         return not signals and not folder.stopped_file.exists()
 
     with on_stop_signals(signals.append):
-        # The file server frees a dead node's locks in its own time. No rank waits for that.
-        while orders.is_heir and locks.holder(folder, config.name) is not None and wanted():
-            time.sleep(TICK)
         if not _keep(folder, config, wanted, dispensable=is_seed) and wanted():
-            renamed = msgspec.structs.replace(config, name=_unused_name(folder))
+            name = _unused_name(folder)
+            renamed = msgspec.structs.replace(config, name=name, is_heir=False, restarts_in=None)
             print(f"Broker {config.name} cannot go on here. {renamed.name} does.", flush=True)
             _keep(folder, renamed, wanted, dispensable=False)
 
