@@ -93,6 +93,55 @@ def test_nor_do_they_start_their_shares_before_the_machine_with_the_old_run_has_
     assert all(each.wait() == 1 and "begins at" not in each.output for each in new)
 
 
+def test_nor_does_a_rank_begin_one_before_all_the_machines_have_come(start_run):
+    run, seeds = stopped(start_run), free_seeds()
+    for seed in range(3):
+        shutil.rmtree(run.path / f"disk{seed}")
+    run.file.write_text(run.file.read_text() + '\n[timeouts]\nlost = "6s"\n')
+    for index in range(3):
+        start(run, seeds, index, "--machines", 4)
+    wait_until((folder := RunFolder(run.path / "disk0")).cards)
+    wait_until(lambda: len(admin.status(folder, PATIENCE).brokers) == 3)
+    with pytest.raises(gridlink.PeerStalled, match="only 3 of --machines 4 have come"):
+        gridlink.join("ocean", grid=GRID, run=folder.path)
+    assert start(run, seeds, 3, "--machines", 4).wait() == 1
+    with pytest.raises(gridlink.ConfigError, match="on m3 has those of an earlier run"):
+        gridlink.join("ocean", grid=GRID, run=folder.path)
+
+
+def test_a_new_run_begins_once_its_last_machine_has_come_and_later_jobs_do_not_wait(start_run):
+    run, seeds = start_run(pair(), up=False), free_seeds()
+    brokers = [start(run, seeds, index, "--machines", 4) for index in range(3)]
+    wait_until((folder := RunFolder(run.path / "disk0")).cards)
+    wait_until(lambda: len(admin.status(folder, PATIENCE).brokers) == 3)
+    assert "only 3 of --machines 4" in admin.status(folder, PATIENCE).causes[0].text
+    brokers.append(start(run, seeds, 3, "--machines", 4))
+    with gridlink.join("ocean", grid=GRID, run=folder.path) as ocean:
+        ocean.put("out", 0, {"x": values(0)})
+    admin.stop(folder), results(brokers)
+    seeds = free_seeds()
+    brokers = [start(run, seeds, index, "--machines", 5) for index in range(4)]
+    wait_until(lambda: folder.card("m0").pid == brokers[0].pid)
+    with gridlink.join("air", grid=GRID, run=folder.path) as air:
+        read(air, 0)
+
+
+def test_the_run_keeps_its_seal_name_for_as_long_as_one_seed_is_intact(start_run):
+    def past_after_restoring(*indices):
+        for disk in (run.path / f"disk{index}" for index in indices):
+            subprocess.run(["cp", "-a", disk.rename(aside := run.path / "aside"), disk], check=True)
+            shutil.rmtree(aside)
+        live = gridlink.RunHandle((job := Job(run)).folder).past(PATIENCE)
+        job.stop()
+        assert gridlink.RunHandle(run.path / "disk3").past() == live
+        return live
+
+    first = gridlink.RunHandle((run := stopped(start_run)).path / "disk0").past()
+    kept, drawn = past_after_restoring(0, 1, 3), past_after_restoring(0, 1, 2)
+    assert "" != first.seal == kept.seal != drawn.seal
+    assert drawn.starts[: len(first.starts)] == first.starts != drawn.starts
+
+
 def test_a_new_run_gives_a_late_machine_as_long_as_a_late_rank(start_run):
     run, seeds = start_run(coupled().replace('"60s"', '"12s"'), up=False), free_seeds()
     early = [start_machine(run, seeds, index, f"{index}/4", "--restarts", 0) for index in range(3)]

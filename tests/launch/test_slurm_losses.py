@@ -397,7 +397,8 @@ def test_a_job_goes_on_without_a_first_broker_that_cannot_start(start_run, submi
     cluster = submit(run)
     wait_until((run.path / "atmosphere.0.held").exists)
     run.pause_broker("b0")
-    (damaged := run.folder.data_dir("b0") / stamp.FILE).write_text("damaged")
+    for name in stamp.COPY, stamp.FILE:
+        (damaged := run.folder.data_dir("b0") / name).write_text("damaged")
     run.kill_broker("b0")
     wait_until(lambda: "damaged" in run.folder.log_file("b0").read_text())
     (run.path / "hold-atmosphere-5").unlink()

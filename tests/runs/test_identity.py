@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 import gridlink
+from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder
 from tests.harness import cli, wait_until
 from tests.runs import stored
@@ -87,6 +88,30 @@ def test_a_disk_without_identity_is_taken_only_by_a_folder_without_one(story, tm
     swap_in(old.folder.data_dir("b0"), new, "b0")
     with pytest.raises(gridlink.ConfigError, match="belongs to another run"):
         new.up()
+
+
+@pytest.mark.parametrize("name", [stamp.FILE, stamp.COPY])
+@pytest.mark.parametrize("damage", [(b"{", b"?"), (b'"run":"', b'"run":"0')], ids=["form", "name"])
+def test_damaged_stamps_are_mended_and_cost_no_step(story, name, damage):
+    run = stopped(story)
+    sound = {file: file.read_bytes() for file in run.dir.glob(f"data/*/{name}")}
+    for file, text in sound.items():
+        file.write_bytes(text.replace(*damage))
+    read(run.up().link("air"), 0, 10)
+    assert len(sound) == 3
+    wait_until(lambda: all(file.read_bytes() == text for file, text in sound.items()))
+
+
+def test_a_disk_with_no_sound_stamp_is_refused_and_untouched(story):
+    disk = (run := stopped(story)).folder.data_dir("b1")
+    for name in stamp.FILE, stamp.COPY:
+        (disk / name).write_text("damaged")
+    before = contents(disk)
+    with pytest.raises(gridlink.ConfigError, match="has a damaged stamp"):
+        run.up()
+    assert contents(disk) == before
+    disk.rename(run.path / "away")
+    read(run.up().link("air"), 0, 10)
 
 
 def test_the_records_of_another_run_are_refused(story):

@@ -13,6 +13,7 @@ from gridlink.broker.storage.ack_mark import MarkFiles
 from gridlink.broker.storage.own_disk import OwnDisk
 from gridlink.broker.storage.shard_file import read_log
 from gridlink.cluster.store.sqlite_store import SqliteStore
+from gridlink.launch.restoring import mark_restored
 from gridlink.wire.folder import RunFolder
 from tests.harness import cli, wait_until
 from tests.runs.mishaps import cut_power, damage, down_after_a_loss, stored
@@ -285,3 +286,58 @@ def test_an_unreadable_log_beside_an_empty_disk_can_be_given_up(story):
     with pytest.raises(gridlink.DataLost, match="lost their copies"):
         run.link("ocean")
     assert "answers" in cli("drain", bad, "--lost", "--dir", run.dir).stderr
+
+
+def with_one_disk_from_moments_before(story):
+    """The seeds are paused, so that no third broker can hear of the last put."""
+    text = table("storage", durability="disk") + table("timeouts", lost=6)
+    run = story(text + pair(ocean={"checkpoint_every": 10}, max_behind=8), brokers=5)
+    ocean = run.link("ocean", broker="b3")
+    run.link("air", broker="b0")
+    put(ocean, 0), ocean.checkpoint(10), put(ocean, 10)
+    near, far = run.holders("ocean")
+    files = [*stored(run, far), *run.folder.data_dir(far).glob("*.acked")]
+    old = {file: file.read_bytes() for file in files}
+    for seed in {"b0", "b1", "b2"} - {far}:
+        run.pause_broker(seed)
+    put(ocean, 20)
+    cut_power(run, [ocean])
+    for file, content in old.items():
+        file.write_bytes(content)
+    wipe(run, near)
+    mark_restored(run.folder)
+    return run
+
+
+@pytest.mark.parametrize("rewound", ["live", "after a stop", "before any start"])
+def test_a_lone_disk_that_is_marked_as_restored_serves_only_after_a_rewind(story, rewound):
+    run = with_one_disk_from_moments_before(story)
+    if rewound != "before any start":
+        with pytest.raises(gridlink.ConfigError, match=r"restored from the middle.*rewind"):
+            run.up().link("ocean")
+    if rewound == "after a stop":
+        run.down()
+    done = cli("rewind", "--dir", run.dir)
+    assert done.returncode == 0, done.stderr
+    ocean = run.up().link("ocean")
+    assert ocean.next_time("out") == 10
+    put(ocean, 10, 20)
+    read(run.link("air"), 0, 10, 20)
+
+
+@pytest.mark.parametrize("end", ["clean, with one disk", "unclean, with both", "of a later job"])
+def test_the_mark_refuses_nothing_else(story, end):
+    run = story(SYNCED)
+    if end == "of a later job":
+        put(run.link("ocean"), 0)
+        run.down()
+        mark_restored(run.folder)
+    ocean = run.up().link("ocean")
+    put(ocean, *range(ocean.next_time("out"), 20, 10))
+    near, _ = run.holders("ocean")
+    run.down() if end == "clean, with one disk" else cut_power(run, [ocean])
+    if end != "unclean, with both":
+        wipe(run, near)
+    if end != "of a later job":
+        mark_restored(run.folder)
+    read(run.up().link("air"), 0, 10)

@@ -71,6 +71,7 @@ def serve(
     share: str = "",
     domain: str = "",
     command: str = "",
+    expected_machines: int = 0,
     terms: Mapping[str, str] | None = None,
     grace: float = 0.0,
 ) -> ClusterMetadata:
@@ -102,6 +103,8 @@ def serve(
         job=scheduler_job(),
         identity=identity,
         seal=own_seal.name if (own_seal := folder.manifest().seal) else "",
+        restored_in=folder.restored_in(),
+        expected_machines=expected_machines,
         protocol=PROTOCOL,
     )
     if isinstance(store, Seat):
@@ -167,7 +170,7 @@ class Server:
         self._format = self._manifest.format
         self._store = store
         self._local_seeds = LastAnswer(self._read_seeds)
-        self._token, self._folder_run = folder.token(), folder.run_id()
+        self._token, self._folder_run = folder.token(), (self._manifest.identity or Identity()).run
         advertised = [sockets.numeric(card.address)]
         self.channel_of = transport.Transport(folder, self._manifest.run, advertised).channel
         cores = min(16, len(os.sched_getaffinity(0)))

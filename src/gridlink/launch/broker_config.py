@@ -50,7 +50,8 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
     share: str = ""
     domain: str = ""
     command: str = ""
-    """As on its card."""
+    expected_machines: int = 0
+    """These four are as on its card."""
     keeper: int = 0
     """Its parent's pid, if that is to stop it when their standard input ends."""
     supervisor: int = 0
@@ -100,6 +101,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
                 share=self.share,
                 domain=self.domain,
                 command=self.command,
+                expected_machines=self.expected_machines,
                 terms=_terms(folder),
                 ended=ended,
                 grace=self.grace,

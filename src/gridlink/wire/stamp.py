@@ -1,17 +1,22 @@
 """The file that says whose a broker's data folder is. Scratch disks outlive their runs."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
 from gridlink.errors import ConfigError
+from gridlink.util.checked_json import checked, with_digest
 from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.file_errors import GONE
 from gridlink.util.own_files import PRIVATE, secure_folder
 from gridlink.wire import heirs
 from gridlink.wire.identity import Identity
 
 FILE = "stamp.json"
+COPY = "stamp.copy"
+"""It has the same bytes, and is read if the first is damaged."""
 
 
 class Stamp(Struct, frozen=True):
@@ -24,16 +29,31 @@ class Stamp(Struct, frozen=True):
 
 def read(disk: Path) -> Stamp | None:
     try:
-        return msgspec.json.decode((disk / FILE).read_bytes(), type=Stamp)
-    except (FileNotFoundError, NotADirectoryError):
+        found = _decode(disk / FILE)
+    except GONE:
         return None
-    except (ValueError, msgspec.DecodeError):
-        raise refusal(disk, f"has a damaged {FILE}, and so may belong to another run") from None
+    with suppress(*GONE):
+        found = found or _decode(disk / COPY)
+    if found is None:
+        raise refusal(disk, f"has a damaged {FILE}, and so may belong to another run")
+    return found
+
+
+def _decode(file: Path) -> Stamp | None:
+    with suppress(ValueError, msgspec.DecodeError):
+        return msgspec.json.decode(checked(file.read_bytes()), type=Stamp)
+    return None
+
+
+def is_whole(disk: Path, stamp: Stamp) -> bool:
+    """Whether both of the disk's files hold this stamp."""
+    return all((disk / name).exists() and _decode(disk / name) == stamp for name in (FILE, COPY))
 
 
 def write(disk: Path, stamp: Stamp) -> None:
     secure_folder(disk, PRIVATE, (), within=disk.parent)
-    write_whole(disk / FILE, msgspec.json.encode(stamp))
+    for name in FILE, COPY:
+        write_whole(disk / name, with_digest(msgspec.json.encode(stamp)))
     sync_folder(disk.parent)
 
 

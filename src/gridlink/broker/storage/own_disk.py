@@ -3,6 +3,7 @@
 import errno
 import threading
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -28,6 +29,7 @@ class OwnDisk(FolderDisk):
         super().__init__(self._path)
         self._unused = folder.own_stamp()
         self._admitted = stamp.read(folder.data_dir(broker))
+        self._has_mended_stamp = False
         self._turn = threading.Lock()
         self._free = LastAnswer(super().free)
 
@@ -72,6 +74,11 @@ class OwnDisk(FolderDisk):
             if found != own:
                 self._folder.run_id_file(self._broker).unlink(missing_ok=True)
                 stamp.write(path, own)
+            elif not self._has_mended_stamp:
+                with suppress(OSError):  # One sound file will do, as on a full disk.
+                    if not stamp.is_whole(path, own):
+                        stamp.write(path, own)
+                    self._has_mended_stamp = True
             if own.seal and not (file := self._folder.run_id_file(self._broker)).exists():
                 write_whole(file, run.encode())
             self._admitted = own

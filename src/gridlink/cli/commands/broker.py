@@ -50,6 +50,15 @@ def command(
             help="Also run the ranks of machine I of N, counting from 0, or of one that gets lost.",
         ),
     ] = "",
+    machines: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            metavar="N",
+            help="How many the run has. A new run waits for them all, since one may hold an "
+            "earlier run. --share implies it.",
+        ),
+    ] = None,
     job_length: JobLength = None,
     keep_old_grid: KeepOldGrid = False,
     restarts: Restarts = 5,
@@ -81,6 +90,8 @@ def command(
     run, place = load(run_file, why_no_shares), RunFolder(folder)
     if job_length is not None and not share:
         raise typer.BadParameter("it needs --share. Or end the job by run.end.", param_hint="--for")
+    if machines and not seeds:
+        raise typer.BadParameter("it needs --seeds.", param_hint="--machines")
     length = chain.job_length(run, job_length)
     place.hold()
     if share not in ("", SPARE):
@@ -94,6 +105,7 @@ def command(
         etcd=etcd.replace(",", " ").split(),
         share=share,
         domain=domain,
+        expected_machines=machines or 0,
     )
     addresses = seeds.replace(",", " ").split()
     unused = not place.manifest_file.exists()
