@@ -81,6 +81,7 @@ CASES = [
     flaw("leaving", "leaves_before_its_reads", "at the cut", "SKIPS=true LEAD=5 STEPS=6"),
     flaw("leaving", "one_restart_time", "restart file"),
     flaw("leaving", "left_for_good", "at the cut"),
+    flaw("leaving", "spares_any_closed", "starts again"),
     Case("changeover", "changeover", "HALF_PLANNED=false"),
     Case("changeover", "half_planned", "HALF_PLANNED=true"),
     # Losing both holders

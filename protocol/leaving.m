@@ -2,7 +2,8 @@
 -- The run rewinds by itself. A read at t holds the put at t - LAG. The steps are left to together.m.
 
 type Flaw: enum { none, cuts_strand, barred_cuts_return, any_earlier_time, waits_for_the_closed,
-                  leaves_before_its_reads, one_restart_time, left_for_good, job_end_strands };
+                  leaves_before_its_reads, one_restart_time, left_for_good, job_end_strands,
+                  spares_any_closed };
 
 const
   FLAW: none; STEPS: 4; LAG: 0; REWINDS: 2;
@@ -149,11 +150,12 @@ ruleset r: Rank do
   end;
 end;
 
-ruleset cut: Time do
+-- A closed rank whose detach stands may be spared: its life goes on. Under mpirun, it starts again.
+ruleset cut: Time; spares: boolean do
   rule "the run rewinds" rewinds < REWINDS & (is_cut(cut) | cut = 0) ==>
   var stands: boolean; restart: Maybe;
   begin
-    rewinds := rewinds + 1; next := cut; clear taken; clear owes; clear closed;
+    rewinds := rewinds + 1; next := cut; clear taken; clear owes;
     stands := detached & forall r: Rank do
       cut > undone_by[r] & !(asked[r].is_asked & !gone[r] & cut <= checkpoint) end;
     detached := stands; checkpoint := least(checkpoint, cut);
@@ -162,6 +164,7 @@ ruleset cut: Time do
       if cut <= undone_by[r] then gone[r] := false; undone_by[r] := -1; end;
       if cut <= left_at[r] & FLAW != left_for_good then left_at[r] := -1; end;
       if !stands then clear asked[r]; end;
+      closed[r] := closed[r] & spares & (gone[r] | FLAW = spares_any_closed);
     end;
     for r: Rank do
       restart := least(checkpoint, last_cut());
@@ -169,6 +172,7 @@ ruleset cut: Time do
       reading[r] := !detached & !gone[r]; clock[r] := restart;
       assert reading[r] | last_read[r] - LAG < cut "no rank keeps a read that is forgotten";
       assert !reading[r] | (restart = cut & left_at[r] < 0) "a rank that reads is at the cut";
+      assert !(reading[r] & closed[r]) "a rank that reads starts again";
       assert detached | files[r][restart] "a rank has its restart file";
       if reading[r] then last_read[r] := cut - 1; end;
       for t: Time do if t > cut then files[r][t] := false; end; end;

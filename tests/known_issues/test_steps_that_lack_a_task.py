@@ -4,7 +4,7 @@ import pytest
 
 from tests.known_issues.verdict import open_bug, promised
 from tests.launch.runs import MODEL, STEPS, coupled
-from tests.launch.test_failed_launches import lacking_task_4, lone_ocean_lacking_a_task
+from tests.launch.test_failed_launches import lacking_task_4
 from tests.launch.test_slurm import submit  # noqa: F401
 from tests.launch.test_slurm_losses import output
 
@@ -29,10 +29,3 @@ def test_its_partners_do_not_wait_until_they_stall(start_run, submit, command, l
     submit(run, "--restarts", "0").result()
     assert "task 4 launch failed" in (run.path / log).read_text()
     promised("PeerStalled" not in output(run), output(run))
-
-
-@open_bug("record4/failed-launch")
-def test_a_python_program_that_lacked_a_task_has_not_finished(start_run, submit):  # noqa: F811
-    submit(run := lone_ocean_lacking_a_task(start_run, "python ocean.py")).result()
-    assert "task 4 launch failed" in output(run)
-    promised("All components finished" not in output(run), output(run))

@@ -98,7 +98,7 @@ def test_such_a_machine_does_not_take_a_job_of_a_chain_for_the_last(start_run, h
             return super().tasks() if has_ranks else []
 
         def announce_relaunch(self, *_):
-            pass
+            return []
 
         def start(self):
             super().start()

@@ -8,7 +8,7 @@ from tests.launch.runs import EVERY_STEP, MODEL, coupled, reads
 from tests.launch.test_hidden_exits import lone_model
 from tests.launch.test_slurm import submit  # noqa: F401
 from tests.launch.test_slurm_losses import output
-from tests.launch.test_what_counts_as_finished import job, notes
+from tests.launch.test_what_counts_as_finished import job, notes, write
 from tests.runs.stories import model
 
 # What Slurm 22.05's srun says and gives while a node's slurmd is stopped.
@@ -63,10 +63,31 @@ def lone_ocean_lacking_a_task(start_run, command):
     return run
 
 
-def test_a_step_that_lacked_a_task_has_not_finished(start_run, submit):  # noqa: F811
-    submit(run := lone_ocean_lacking_a_task(start_run, "srun python ocean.py")).result()
+@pytest.mark.parametrize("command", ["srun python ocean.py", "python ocean.py"])
+def test_a_step_that_lacked_a_task_has_not_finished(start_run, submit, command):  # noqa: F811
+    submit(run := lone_ocean_lacking_a_task(start_run, command)).result()
     assert "launch failed" in output(run)
     assert re.search("RunFailed: ocean gave the status 0, but .*had not joined", output(run))
+
+
+def test_a_rank_that_exits_with_a_listed_status_does_not_end_its_step(start_run, submit):  # noqa: F811
+    ocean = model("ocean", 2, puts=True, command="python ocean.py", ok_statuses=[99])
+    run = start_run(f"run.end = 20\n{ocean}", up=False)
+    program = """
+        with join(2) as link:
+            for t in link.times(10): link.put("out", t, {"x": [0.0]})
+        if rank:
+            pathlib.Path("shell").write_text(str(os.getppid())), once("closed")
+        else:
+            until("closed")
+            while os.path.exists(f"/proc/{pathlib.Path('shell').read_text()}"): time.sleep(0.05)
+            gridlink.RunHandle(os.environ["GRIDLINK_RUN"]).status(60), once("summary")
+        sys.exit(99)
+    """
+    write(run, ocean=program)
+    submit(run, "--restarts", "0").result()
+    assert "All components finished" in output(run) and "Exited with exit code" not in output(run)
+    assert (run.path / "summary").exists()
 
 
 @pytest.mark.parametrize(

@@ -3,8 +3,9 @@
 import pytest
 
 from gridlink.client.calls.exit_note import DETACHING, RAISED, UNWINDING, Ending
-from gridlink.config.command_status import forgives, has_pipe
+from gridlink.config.spec import ComponentSpec
 from gridlink.launch.supervision.hidden_exits import meant_closes
+from tests.harness import cli
 from tests.launch.test_closes_and_crashes import CLOSING_IN_FINALLY, reading
 from tests.launch.test_what_counts_as_finished import EVERY_READ, job, notes, with_reader, write
 from tests.runs.stories import model
@@ -48,23 +49,58 @@ def test_a_producers_hidden_crash_fails_a_run_without_an_end(start_run, failure)
     assert (command := job(run)).wait() == 1 and "gave the status 0, but" in command.output
 
 
+EXITS_WITH_99 = READER.format("pass") + "sys.exit(99)"
+
+
 @pytest.mark.parametrize(
-    ("air", "command", "script"),
+    ("air", "command", "script", "ok"),
     [
-        (READER.format("sys.exit()"), PIPED, ""),
-        (READER.format("link.close(), os._exit(0)"), PIPED, ""),
-        (READER.format("os._exit(0)"), "python air.py 2>&1", ""),
-        (READER.format("link.close(), sys.exit(3)"), "python air.py || true", ""),
-        (READER.format("pass") + "sys.exit(99)", SCRIPT, "python air.py; test $? = 99"),
-        (READER.format("1 / 0"), SCRIPT, "python air.py || python air.py"),
-        (READER.format("os.wait() if os.fork() else sys.exit(1)"), PIPED, ""),
-        (READER.format("pass").replace("link.close()", "link.get('ocean', 200)"), PIPED, ""),
+        (READER.format("sys.exit()"), PIPED, "", []),
+        (READER.format("link.close(), os._exit(0)"), PIPED, "", []),
+        (READER.format("os._exit(0)"), "python air.py 2>&1", "", []),
+        (READER.format("link.close(), sys.exit(3)"), "python air.py", "", [3]),
+        (EXITS_WITH_99, SCRIPT, "python air.py; test $? = 99", [99]),
+        (READER.format("1 / 0"), SCRIPT, "python air.py || python air.py", []),
+        (READER.format("os.wait() if os.fork() else sys.exit(1)"), PIPED, "", []),
+        (READER.format("pass").replace("link.close()", "link.get('ocean', 200)"), PIPED, "", [1]),
+        (READER.format("pass") + KILL, PIPED, "", [137]),
     ],
-    ids=["unclosed", "_exit", "plain", "forgiven", "known status", "retry", "child", "EndOfStream"],
+    ids=["unclosed", "_exit", "plain", "listed", "script", "retry", "child", "EndOfStream", "kill"],
 )
-def test_a_rank_that_chose_to_stop_is_not_restarted(start_run, air, command, script):
-    output, reads = output_of(start_run, air, command, "", script)
+def test_a_rank_that_chose_to_stop_is_not_restarted(start_run, air, command, script, ok):
+    output, reads = output_of(start_run, air, command, "", script, ok_statuses=ok)
     assert "Restarting" not in output and reads[:18] == EVERY_READ[:18]
+
+
+@pytest.mark.parametrize("command", [PIPED, "python air.py || true"])
+@pytest.mark.parametrize("failure", [KILL, "sys.exit(3)", "os._exit(3)"])
+def test_a_hidden_crash_in_the_work_after_the_last_step_is_restarted(start_run, command, failure):
+    air = READER.format("pass") + f"once('crashed') and {failure}\nonce('summary')"
+    run = with_reader(start_run, air, command=command, ok_statuses=[99])
+    assert "air rank 0 gave the status 0, but had" in job(run).result()
+    assert (run.path / "summary").exists()
+
+
+def test_the_next_job_takes_a_status_that_has_been_listed_meanwhile(start_run):
+    run = lone_model(start_run, "python ocean.py || test $? = 99", after="pass")
+    write(run, ocean=CHECKPOINTING.format(before="", after="") + "sys.exit(99)")
+    command = job(run)
+    assert command.wait() == 1 and "If 99 means success, add it to `ok_statuses`" in command.output
+    run.file.write_text(run.file.read_text().replace("ranks = 1", "ranks = 1\nok_statuses = [99]"))
+    assert "edit" not in job(run).result()
+    assert notes(run, "ocean") == [10, 20, 30, 40]
+
+
+def test_the_ranks_of_a_pool_may_be_killed_once_they_have_returned(start_run):
+    air = """
+        import multiprocessing
+        def work():
+            with join() as link:
+                for t in link.times(10): note(link.get("ocean", t).time)
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            pool.apply(work)
+    """
+    assert "Restarting" not in job(with_reader(start_run, air)).result()
 
 
 def test_a_close_during_a_harmless_error_detaches_behind_a_pipe_too(start_run):
@@ -91,8 +127,8 @@ def test_a_rank_that_has_exited_with_0_under_a_launcher_holds_no_producer(start_
 )
 def test_no_exit_hastens_a_detach_while_a_sibling_is_failing(sibling):
     endings = {0: Ending(f"{DETACHING}4", 0), 1: Ending(f"{DETACHING}4", None)}
-    assert meant_closes(endings) == {0: 4}
-    assert not meant_closes(endings | {1: sibling})
+    assert meant_closes(endings, spec := ComponentSpec(ranks=2)) == {0: 4}
+    assert not meant_closes(endings | {1: sibling}, spec)
 
 
 CHECKPOINTING = """
@@ -108,8 +144,8 @@ with join() as link:
 SHORT_OCEAN = 'with join() as link:\n    for t in link.times(10): link.put("out", t, {"x": [0.0]})'
 
 
-def lone_model(start_run, command, before="", after=""):
-    text = model("ocean", puts=True, command=command, checkpoint_every=10)
+def lone_model(start_run, command, before="", after="", **keys):
+    text = model("ocean", puts=True, command=command, checkpoint_every=10, **keys)
     run = start_run(f"run.end = 40\n{text}", up=False)
     write(run, ocean=CHECKPOINTING.format(before=before, after=after))
     (run.path / "ocean.sh").write_text("python ocean.py | cat")
@@ -191,15 +227,68 @@ def test_a_hidden_crash_before_a_first_join_is_restarted_though_a_sibling_has_jo
 
 
 @pytest.mark.parametrize(
-    ("command", "status"),
-    [("python ocean.py | cat", 1), ("python ocean.py; echo", 1), ("python ocean.py || true", 0)],
+    ("command", "optional"),
+    [
+        *((f"python ocean.py {rest}", False) for rest in ("| cat", "; echo", "|| true")),
+        ("python ocean.py || true", True),
+    ],
 )
-def test_it_fails_the_job_though_nobody_waits_for_the_rank(start_run, command, status):
-    run = start_run(f"run.end = 40\n{model('ocean', 2, puts=True, command=command)}", up=False)
+def test_it_fails_the_job_though_nobody_waits_for_the_rank(start_run, command, optional):
+    ocean = model("ocean", 2, puts=True, command=command, optional=optional)
+    run = start_run(f"run.end = 40\n{ocean}", up=False)
     write(run, ocean=f'if rank: until("joined"), 1 / 0\n{SHORT_OCEAN}\nonce("joined")')
     ended = job(run)
-    assert ended.wait() == status
-    assert ("ocean rank 1 gave the status 0, but had not joined" in ended.output) == status
+    assert ended.wait() == (0 if optional else 1)
+    assert "ocean rank 1 gave the status 0, but had not joined" in ended.output
+
+
+def test_so_does_a_python_program_that_gives_0_and_has_not_joined(start_run):
+    command = job(lone_model(start_run, "python ocean.py", before="sys.exit()"))
+    assert command.wait() == 1 and "set `optional = true`" in command.output
+
+
+def test_a_reader_must_join_again_though_it_had_made_every_read(start_run):
+    air = "once('first') or sys.exit()\n" + READER.format("pass") + KILL
+    command = job(with_reader(start_run, air))
+    assert command.wait() == 1 and "had not joined" in command.output
+
+
+@pytest.mark.parametrize(
+    "air", ["sys.exit(3)", READER.replace('180 and once("failed")', "20").format("1 / 0")]
+)
+def test_a_job_goes_on_without_an_optional_reader_that_fails(start_run, air):
+    output = job(run := with_reader(start_run, air, optional=True)).result()
+    assert "It is optional" in output and "air is detached" in output
+    assert (run.path / "all-put").exists()
+
+
+def test_one_that_fails_after_its_last_read_is_kept_for_the_next_job(start_run):
+    air = """
+        with join() as link:
+            for t in link.times(10):
+                note(link.get("ocean", t).time), link.checkpoint(t + 10)
+        sys.exit(3)
+    """
+    keys = {"command": "python air.py", "checkpoint_every": 10, "optional": True}
+    run = lone_model(start_run, "python ocean.py")
+    run.file.write_text(run.file.read_text() + model("air", reads={"ocean": {}}, **keys))
+    write(run, air=air)
+    assert [job(run, "--for", "20", "--restarts", "0").wait() for _ in range(2)] == [75, 0]
+    assert notes(run, "air") == [0, 10, 20, 30]
+
+
+@pytest.mark.parametrize(
+    ("key", "words"),
+    [
+        ("optional = true", "air reads its outputs"),
+        ('optional = "yes"', "true or false"),
+        *((f"ok_statuses = {bad}", "such as [99]") for bad in ("99", "[256]", '["3"]', "[true]")),
+    ],
+)
+def test_bad_keys_are_refused(start_run, key, words):
+    run = with_reader(start_run, "")
+    run.file.write_text(run.file.read_text().replace("ranks = 1", f"ranks = 1\n{key}", 1))
+    assert (done := cli("check", run.file)).returncode and words in done.stderr
 
 
 def test_a_script_may_leave_its_rank_to_join_from_the_background(start_run):
@@ -212,39 +301,15 @@ while os.getppid() == script: time.sleep(0.05)
     run = with_reader(start_run, air, command=SCRIPT)
     (run.path / "air.sh").write_text(script)
     assert "Restarting" not in job(run).result()
-    assert notes(run, "air")[:10] == EVERY_READ[:10]
+    assert notes(run, "air") == EVERY_READ
 
 
 def test_a_status_stays_forgiven_if_another_program_follows(start_run):
-    text = model("ocean", puts=True, command="python ocean.py || test $? = 99 && echo done")
+    command = "python ocean.py || test $? = 99 && echo done"
+    text = model("ocean", puts=True, command=command, ok_statuses=[99])
     run = start_run(text, up=False)
     write(run, ocean='with join() as link: link.put("out", 0, {"x": [0.0]})\nsys.exit(99)')
     job(run).result()
-
-
-@pytest.mark.parametrize(
-    ("command", "forgiven"),
-    [
-        ("./m || test $? = 99 && echo done", {99}),
-        ('./m || [ "$?" -eq 99 ]; echo done', {99}),
-        ("(./m || [ $? = 99 ]) | tee log", {99}),
-        ("./m || [ $? = 99 -o $? = 3 ] && ./tidy", {3, 99}),
-        ("(./fetch || [ $? = 3 ]) && ./m || true", {1, 3, 99}),
-        ("grep x y || [ $? -eq 1 ]; ./m | tee log", set()),
-        ("./m || [ $? -eq 1 ]", {1}),
-        ("./m; s=$?; [ $s -eq 0 ] || [ $s -eq 99 ]", {99}),
-        ("./m || [ $? -eq 99 -o $? -lt 4 ]", {1, 3, 99}),
-        ("if [ -e go ]; then ./m; fi || true", {1, 3, 99}),
-        ("./m | cat; if [ -e core ]; then rm core; fi || true", set()),
-        ("cd sea; ./m || [ $? -ge 3 ]", {3, 99}),
-        ("(./m || [ $? -lt 2 ]) | tee log", {1}),
-        ("(./m || [ $? -gt 1 -a $? != 99 ]) | tee log", {3}),
-        ("./m || test -e done", {1, 3, 99}),
-        ("./m; [ $? = 1 ] && echo crashed; echo done", set()),
-    ],
-)
-def test_a_clause_forgives_the_statuses_that_it_names(command, forgiven):
-    assert {status for status in (1, 3, 99) if forgives(command, status)} == forgiven
 
 
 def test_a_model_that_finds_its_work_done_need_not_join(start_run):
@@ -269,8 +334,8 @@ def test_a_lagged_reader_that_is_killed_before_its_read_at_the_end_is_restarted(
     "command", ["sh air.sh | cat", "(python air.py || true) | cat", "sh air.sh 'a|b'"]
 )
 def test_no_bar_fails_a_rank_that_has_made_every_step_and_closed(start_run, command):
-    air, script = READER.format("pass") + "sys.exit(99)", "python air.py; test $? = 99"
-    assert "Restarting" not in output_of(start_run, air, command, script=script)[0]
+    keys = {"script": "python air.py; test $? = 99", "ok_statuses": [99]}
+    assert "Restarting" not in output_of(start_run, EXITS_WITH_99, command, **keys)[0]
 
 
 def test_a_model_that_lacks_only_its_last_checkpoint_must_join_again(start_run):
@@ -280,30 +345,9 @@ def test_a_model_that_lacks_only_its_last_checkpoint_must_join_again(start_run):
 
 
 def test_a_model_need_take_no_checkpoint_at_the_runs_end(start_run):
-    run = lone_model(start_run, "sh ocean.sh", after="if t == 30: link.close(), sys.exit(99)")
+    after = "if t == 30: link.close(), sys.exit(99)"
+    run = lone_model(start_run, "sh ocean.sh", after=after, ok_statuses=[99])
     (run.path / "ocean.sh").write_text("[ -e done ] && exit 0; python ocean.py; touch done")
     for _ in range(2):
         assert "Restarting" not in job(run).result()
     assert notes(run, "ocean") == [10, 20, 30]
-
-
-@pytest.mark.parametrize(
-    ("command", "is_forgiven", "is_piped"),
-    [
-        ("./m || true", True, False),
-        ("(./m || [ $? = 99 ]) 2>&1 | tee log", True, True),
-        ("{ ./m || :; } >log", True, False),
-        ("(mkdir out || true) && ./m | tee log", False, True),
-        ("LAST=$(cat last || true) ./m | tee log", False, True),
-        ("bash -lc './m | tee log'", False, True),
-        ("./m | tee log; rm -f core || true", False, True),
-        ("./m | tee log\nrm -f core || true", False, True),
-        ("(./m; rm -f core || true) | tee log", False, True),
-        ("(ulimit -c 0; ./m) || true", True, False),
-        ("\ncd sea &&\n./m \\\n  --fast || true\n", True, False),
-        ("true", True, False),
-        ("./m 'a|b' \"|| true\"", False, False),
-    ],
-)
-def test_only_the_shells_own_words_count(command, is_forgiven, is_piped):
-    assert (forgives(command), has_pipe(command)) == (is_forgiven, is_piped)

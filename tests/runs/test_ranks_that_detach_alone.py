@@ -233,7 +233,8 @@ def test_a_job_of_one_interval_does_without_such_a_rank(start_run, recover):
 @RECOVERIES
 @pytest.mark.parametrize("lengths", [[], ["10"]])
 def test_a_rank_that_exits_on_finding_itself_detached_is_not_awaited(start_run, recover, lengths):
-    run = chain(start_run, recover, 70, LOG.replace("rank and t == 20", "False"))
+    log = LOG.replace("rank and t == 20", "link.detached").replace("break", "os._exit(0)")
+    run = chain(start_run, recover, 70, log)
     for length in "20", *lengths:
         assert (command := job(run, "--for", length)).wait() == 75, command.output
     job(run).result()

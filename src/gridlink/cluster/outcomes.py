@@ -4,22 +4,23 @@ A pipe hides a crash behind the status 0, and a launcher may outlive its ranks. 
 asks here, and the answer rests on what the ranks' own brokers have seen.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
-from gridlink.config.command_status import forgives, has_pipe, is_only_python
-from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.coupling import couplings
 from gridlink.config.cuts import ending_at
 from gridlink.config.times.periods import next_due
 from gridlink.wire import messages as m
 from gridlink.wire.status import RankStatus, Status
 
-UNJOINED = "had not joined, though it had steps left"
+UNJOINED = "had not joined"
 _ENDINGS = ("EndOfStream", "RunStopped")
 """A program may leave its `with` block by these, and has then done all that it can."""
+_Times = dict[tuple[str, str], int]
+"""By component and output."""
 
 
 class Outcomes:
@@ -51,17 +52,28 @@ class Outcomes:
         named = {name: set(ranks) for name, ranks in request.ranks.items()}
         run = ending_at(view.spec, view.run.job.end if view.run.job else 0)
         wired = couplings(run.components).values()
-        ends: dict[tuple[str, str], int] = {}
-        for rank in status.ranks:
-            for name, unput in rank.outputs.items() if rank.ended else ():
-                ends[rank.component, name] = min(unput, ends.get((rank.component, name), unput))
+        ends = _first_unput(rank for rank in status.ranks if rank.ended)
+        saved = _first_unput(status.ranks)
 
-        def can_read(rank: RankStatus, coupling: Coupling, past_end: bool = False) -> bool:
-            unread = max(rank.inputs.get(coupling.name, 0), coupling.first)
-            end = ends.get((coupling.producer, coupling.input.output), m.ANY)
-            due_at = coupling.window(unread)[1] if past_end else unread
-            is_due = due_at < (run.end or m.ANY) and coupling.exists(unread)
-            return is_due and coupling.window(unread)[1] < end
+        def unread(rank: RankStatus, limits: _Times = ends) -> dict[str, int]:
+            """By input, its next read, if that is due in this job and its puts are before these."""
+            found = {}
+            for each in () if has_detached(rank) else wired:
+                if each.consumer == rank.component:
+                    time = max(rank.inputs.get(each.name, 0), each.first)
+                    limit = limits.get((each.producer, each.input.output), m.ANY)
+                    is_due = time < (run.end or m.ANY) and each.exists(time)
+                    if is_due and each.window(time)[1] < limit:
+                        found[each.name] = rank.inputs.get(each.name, 0)
+            return found
+
+        def unput(rank: RankStatus) -> list[int]:
+            outputs = run.components[rank.component].outputs
+            return [t for name in outputs if (t := rank.outputs.get(name, 0)) < run.end]
+
+        def has_detached(rank: RankStatus) -> bool:
+            record = view.components[rank.component]
+            return record.detached or rank.rank in record.detached_ranks | record.detaching.keys()
 
         def lacks_checkpoint(rank: RankStatus) -> bool:
             """At the run's very end, none is due after a close, or in a later job."""
@@ -71,70 +83,52 @@ class Outcomes:
             return bool(every) and next_due(every, last) < run.end + (not is_over)
 
         def why_missing(rank: RankStatus) -> str:
-            record, outputs = (
-                view.components[rank.component],
-                run.components[rank.component].outputs,
-            )
+            """For one that has joined. Its supervisor looks at the rank's own exit status."""
+            outputs = run.components[rank.component].outputs
             if rank.state == "absent" and not rank.pid and not self._is_lost(rank):
                 verdict.sure = False
                 return "cannot be shown to have finished, since its brokers do not answer"
-            if rank.state == "absent" or rank.parting in _ENDINGS:
+            if rank.state in ("absent", "closed") or rank.parting in _ENDINGS:
                 return ""
-            has_detached = rank.rank in record.detached_ranks or rank.rank in record.detaching
-            reads = not (record.detached or has_detached)
-            inputs = [c for c in wired if reads and c.consumer == rank.component]
-            unread = [rank.inputs.get(c.name, 0) for c in inputs if can_read(rank, c)]
-            unput = [t for name in outputs if (t := rank.outputs.get(name, 0)) < run.end]
-            has_steps_left = unread or unput or (outputs and not run.end)
-            suspicion = request.suspects.get(rank.component, {}).get(rank.rank, "")
-            if rank.state == "closed":
-                have_all_exited = len(named[rank.component]) == run.components[rank.component].ranks
-                is_unsaved = have_all_exited and lacks_checkpoint(rank)
-                return suspicion if has_steps_left or is_unsaved else ""
             verdict.sure &= rank.state == "lost"  # Or its last words may be on their way.
+            reads = not has_detached(rank)
+            inputs = [c for c in wired if reads and c.consumer == rank.component]
             harmless = ["", "GeneratorExit", *["StepReleased"] * (not reads)]
-            has_read_all = inputs and not (unread or outputs) and rank.parting != "SystemExit"
+            has_read_all = inputs and not (unread(rank) or outputs) and rank.parting != "SystemExit"
             if not (rank.parting in harmless or has_read_all):
                 return f"had left on {rank.parting}"
             if rank.component in request.must_close:
                 return "had not ended its coupling"
             # A program may leave a stream alone, which then falls behind its last call.
-            left, now = unread + unput, (rank.time or 0) + bool(outputs)
+            left, now = [*unread(rank).values(), *unput(rank)], (rank.time or 0) + bool(outputs)
             has_ended_none = len(left) == len(inputs) + len(outputs)
             is_short = run.end and left and (has_ended_none or max(left) >= now)
-            if is_short:
-                return f"had neither closed its link nor reached t={run.end}"
-            is_unsaved = lacks_checkpoint(rank)
-            may_read_on = any(can_read(rank, c, past_end=True) for c in inputs)
-            return suspicion if has_steps_left or is_unsaved or may_read_on else ""
+            return f"had neither closed its link nor reached t={run.end}" if is_short else ""
 
         def must_join(rank: RankStatus) -> bool:
-            """One that finds its work done need not."""
+            """Every rank must, unless an earlier life has finished all the work that there is."""
             spec, record = run.components[rank.component], view.components[rank.component]
-            if is_only_python(spec.command) or forgives(spec.command):
-                return False
-            if record.detached or rank.rank in record.detached_ranks:
+            if view.is_dropped(rank.component):
                 return False
             if not rank.life:
-                return bool(spec.inputs or spec.outputs)
-            reads = [can_read(rank, c) for c in wired if c.consumer == rank.component]
-            was_cut_short = not (run.end or rank.is_old or rank.ended)
-            puts = [was_cut_short or rank.outputs.get(name, 0) < run.end for name in spec.outputs]
-            return rank.replaced and ({*reads, *puts} == {True} or lacks_checkpoint(rank))
+                return bool(spec.outputs or (spec.inputs and not record.detached))
+            if not rank.replaced:
+                return False
+            if not self._registry.has_finished(rank.component, rank.rank):
+                return True
+            puts_on = spec.outputs and len(unput(rank)) == len(spec.outputs)
+            is_unsaved = lacks_checkpoint(rank) and bool(spec.outputs or not has_detached(rank))
+            return bool(puts_on or is_unsaved or unread(rank, ends if run.end else saved))
 
         for rank in () if view.run.stopping else status.ranks:
-            if rank.rank not in named.get(rank.component, ()):
+            name = rank.component
+            if rank.rank not in named.get(name, ()) or self._registry.has_left(name, rank.rank):
                 continue
-            why, spec = "", run.components[rank.component]
-            if self._is_present(rank):
-                why = why_missing(rank)
-            elif must_join(rank):
-                if has_pipe(spec.command) or (rank.life and spec.checkpoint_every and spec.outputs):
-                    why = UNJOINED
-                else:  # Its script may have left it to start in the background.
-                    verdict.awaited.setdefault(rank.component, []).append(rank.rank)
-            if why:
-                verdict.missing.setdefault(rank.component, {})[rank.rank] = why
+            if why := why_missing(rank) if self._is_present(rank) else UNJOINED * must_join(rank):
+                verdict.missing.setdefault(name, {})[rank.rank] = why
+            takes_part = run.components[name].inputs and not view.components[name].detached
+            if takes_part and (unread(rank) or lacks_checkpoint(rank)):
+                verdict.reading.add(name)
         return verdict
 
     def _is_present(self, rank: RankStatus) -> bool:
@@ -146,3 +140,11 @@ class Outcomes:
         """Then the run goes back, or fails, whatever the rank has done."""
         shard = self._registry.ranks(rank.component).shards[rank.rank]
         return bool(self._view.placements[shard].lost)
+
+
+def _first_unput(ranks: Iterable[RankStatus]) -> _Times:
+    found: _Times = {}
+    for rank in ranks:
+        for name, time in rank.outputs.items():
+            found[rank.component, name] = min(time, found.get((rank.component, name), time))
+    return found

@@ -44,20 +44,8 @@ class Crash:
     """Why the coordinator takes it for a crash, if its status does not show one."""
     place: str = ""
     """Where the first of its ranks to fail had come to, if the run can say."""
-    partings: frozenset[str] = frozenset()
-    """The errors that its ranks told their brokers of as they left."""
-
-    @property
-    def found_reads_gone(self) -> bool:
-        """A rank that ends by MPI_Abort tells its brokers nothing.
-
-        One that was killed may have caught the error. But a launcher kills the peers of one that
-        has not, and may give their status.
-        """
-        told, printed = "StepReleased" in self.partings, "StepReleased" in self.words
-        if self.killer in (None, signal.SIGABRT):
-            return told or printed
-        return self.task.rank is None and (told or (printed and "mpi_abort" in self.words.lower()))
+    remedy: str = ""
+    """What to change, if the way in which it ended was meant."""
 
     @property
     def complaint(self) -> str:
@@ -98,7 +86,7 @@ def diagnosed(crash: Crash, output: str, status: Status | None) -> Crash:
         partings = {rank.parting for rank in ranks if rank.state != "absent"}
         reached = min((rank.time or 0 for rank in ranks), default=0)
         checkpoint = next(c.restart_time for c in status.components if c.name == task.component)
-        crash = replace(crash, place=f"{checkpoint} {_place(ranks)}", partings=frozenset(partings))
+        crash = replace(crash, place=f"{checkpoint} {_place(ranks)}")
     if told := partings.intersection(_INCURABLE):
         return replace(crash, error=max(told))
     if task.rank is not None:
@@ -132,4 +120,5 @@ def root_cause(fatal: Crash, crashes: Sequence[Crash]) -> Crash:
 def failure(crash: Crash, reason: str) -> RunFailed:
     words = "\n".join(crash.words.splitlines()[-30:])
     output = f"Its last output, from {crash.log}:\n{words}" if words else "It wrote nothing."
-    return RunFailed(f"{crash}. {reason} {output}", crash.task.component, crash.task.rank)
+    text = " ".join(filter(None, (f"{crash}.", reason, crash.remedy, output)))
+    return RunFailed(text, crash.task.component, crash.task.rank)

@@ -94,24 +94,30 @@ class Launcher(ABC):
         """Tasks of the component are about to start again, which other launchers may need to
         know. With `whole`, all of its tasks are. So are all those of `along`."""
 
-    def announce_relaunch(self, tasks: Iterable[Task], timeout: float, job: bool = False) -> None:
+    def announce_relaunch(
+        self, tasks: Collection[Task], timeout: float, job: bool = False, sound: Iterable[Task] = ()
+    ) -> list[Task]:
         """These are about to be ended or started, so the closes of their present lives are void.
 
-        With `job`, all components are. Raises if no coordinator hears it.
+        With `job`, all components are. `sound` are those that run or have ended well. Gives the
+        tasks that are spared, since their ranks have left the run. Raises if no coordinator hears.
         """
         launched = [name for name, spec in self.run.components.items() if job and spec.command]
-        word = m.Relaunch(1, self.ranks(tasks), self._id, next(self._numbers), launched)
-        admin.tell(self.folder, word, timeout, self._via)
+        whole = [task.component for task in tasks if task.rank is None]
+        number = next(self._numbers)
+        word = m.Relaunch(
+            1, self.ranks(tasks), self._id, number, launched, self.ranks(sound), whole
+        )
+        spared = admin.tell(self.folder, word, timeout, self._via).ranks
+        return [task for task in tasks if (task.rank or 0) in spared.get(task.component, ())]
 
     def announce_exits(self, tasks: Iterable[Task], timeout: float) -> None:
         """These have ended well. Raises `RunStopped` if the run was stopped first."""
         word = m.Exited(1, self.ranks(tasks), self._id, next(self._numbers))
         admin.tell(self.folder, word, timeout, self._via)
 
-    def judge_exits(
-        self, tasks: Iterable[Task], suspects: dict[str, dict[int, str]], timeout: float
-    ) -> m.ExitVerdict:
-        request = m.JudgeExits(1, self.ranks(tasks), self.must_close, suspects)
+    def judge_exits(self, tasks: Iterable[Task], timeout: float) -> m.ExitVerdict:
+        request = m.JudgeExits(1, self.ranks(tasks), self.must_close)
         return admin.judge_exits(self.folder, request, timeout, self._via)
 
     def announce_closes(self, component: str, lives: dict[int, int], timeout: float) -> None:

@@ -262,10 +262,13 @@ class PerMachineLauncher(Launcher):
                 return each
         return None
 
-    def announce_relaunch(self, tasks: Iterable[Task], timeout: float, job: bool = False) -> None:
-        super().announce_relaunch(tasks, timeout, job)
+    def announce_relaunch(
+        self, tasks: Collection[Task], timeout: float, job: bool = False, sound: Iterable[Task] = ()
+    ) -> list[Task]:
+        spared = super().announce_relaunch(tasks, timeout, job, sound)
         if job:
             self._check_outside_files(timeout)
+        return spared
 
     def _check_outside_files(self, timeout: float) -> None:
         """Once, before any rank or rewind. Only the coordinator knows the run's past."""

@@ -72,6 +72,19 @@ def kill_orphans(starts: Collection[str]) -> None:
                 process.kill()
 
 
+def daemons(start: str, pids: Collection[int] | None = None) -> list[psutil.Process]:
+    """The processes of this start, or those among `pids`, that run in a session of their own."""
+    found, session = [], os.getsid(0)
+    for pid in psutil.pids() if pids is None else pids:
+        with suppress(psutil.Error, OSError):
+            if (
+                os.getsid(pid) != session
+                and (each := psutil.Process(pid)).environ().get(START) == start
+            ):
+                found.append(each)
+    return found
+
+
 def new_start() -> str:
     return f"{os.getpid()}-{secrets.token_hex(8)}"
 

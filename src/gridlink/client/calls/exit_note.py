@@ -1,26 +1,26 @@
-"""A rank's own word on how its process ended, for a supervisor from which a pipe hides that.
+"""A rank's own record of how its process ended, since a pipe or a script may hide its status.
 
-The brokers cannot say it: a link ends in `finally` or `with`, before it is known whether anything
-will catch the error. A note is a word, to which the process's exit adds its status. A killed one
-adds nothing, so the word is written beforehand.
+The brokers cannot know it: a link ends in `finally` or `with`, long before the process does. A
+note is a word and a process id, to which the exit adds its status. A killed process adds nothing,
+so the word is written beforehand.
 """
 
 import atexit
 import os
 import sys
 from contextlib import suppress
+from functools import cache, wraps
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 from gridlink.client.calls._exit_status import append_at_exit
-from gridlink.config.command_status import is_only_python
 from gridlink.errors import EndOfStream, RunStopped, StepReleased
 from gridlink.wire.folder import RunFolder
 
 START = "GRIDLINK_START"
 """The variable that names one start of a task."""
-OPEN, UNWINDING, AT_END = "open", "unwinding", "at-end"
-"""The link has not ended; it closed during an exception; the program died of its streams' end."""
+OPEN, UNWINDING, ENDED = "open", "unwinding", "ended"
+"""The link has not ended; it closed during an exception; it has ended in any other way."""
 DETACHING, RAISED = "detaching:", "raised:"
 """Before the life that has closed, and before the error that the program died of."""
 _latest: dict[Path, "ExitNote"] = {}
@@ -30,11 +30,12 @@ _latest: dict[Path, "ExitNote"] = {}
 class Ending(NamedTuple):
     word: str
     status: int | None
-    """None if the process still runs, was killed, or left by `_exit`."""
+    """None if the process still runs, was killed, or left by C's `_exit`."""
+    pid: int = 0
 
 
 class ExitNote:
-    def __init__(self, folder: RunFolder, component: str, rank: int, command: str) -> None:
+    def __init__(self, folder: RunFolder, component: str, rank: int) -> None:
         self._path = _notes(folder, component).absolute() / f"{rank}.{os.environ.get(START, '')}"
         if not (earlier := _latest.get(self._path)):
             append_at_exit(os.fsencode(self._path))
@@ -42,33 +43,43 @@ class ExitNote:
         self.is_orderly = False
         """Whether the link has closed, and not during an exception."""
         _latest[self._path] = self
-        may_be_hidden = START in os.environ and not is_only_python(command)
-        self._leaves_no_status = may_be_hidden and _is_worker()
-        self.say(OPEN if may_be_hidden and not self._leaves_no_status else "")
+        self._is_pooled = START in os.environ and _is_worker()
+        if START in os.environ:
+            _watch_quick_exits()
+        self.say(OPEN if START in os.environ and not self._is_pooled else "")
 
     def closing(self, life: int, unwinding: bool, detaches: bool) -> bool:
         """Before the brokers hear of it. False if a crash that follows might go unnoticed."""
         self.is_orderly = not unwinding
-        if self._leaves_no_status:
+        if self._is_pooled or not (unwinding or detaches):
             return self.is_orderly
-        word = UNWINDING if unwinding else f"{DETACHING}{life}" * detaches
-        return self.say(word) or self.is_orderly
+        return self.say(UNWINDING if unwinding else f"{DETACHING}{life}") or self.is_orderly
 
     def end(self) -> None:
         if self._word == OPEN:
-            self.say("")
+            self.say(ENDED)
 
     def say(self, word: str) -> bool:
         try:
             if word:
                 self._path.touch(0o600)
-                self._path.write_text(word)
+                self._path.write_text(f"{word}@{os.getpid()}")
             elif self._word:
                 self._path.unlink(missing_ok=True)
         except OSError:
+            with suppress(OSError):  # On a full disk, a note without a status would mean a kill.
+                self._path.unlink()
             return False
         self._word = word
         return True
+
+    def add_status(self, status: int) -> None:
+        """Do what the C library's `exit` would have done to the note."""
+        with suppress(OSError):
+            if status or self._word:
+                self._path.touch(0o600)
+                with self._path.open("a") as file:
+                    file.write(f" {status}")
 
 
 def read(folder: RunFolder, component: str, rank: int | None, start: str) -> dict[int, Ending]:
@@ -77,11 +88,12 @@ def read(folder: RunFolder, component: str, rank: int | None, start: str) -> dic
     for note in _notes_of(folder, component, rank):
         number, _, its_start = note.name.partition(".")
         with suppress(OSError, ValueError):
-            if its_start in (start, ""):  # A launcher may not pass the variable on.
-                word, *statuses = note.read_text().split(" ")
+            if its_start in (start, "") and (text := note.read_text()):  # Launchers may drop it.
+                head, *statuses = text.split(" ")
+                word, _, pid = head.partition("@")
                 status = int(statuses.pop()) if statuses else None
                 # A script may run several programs, and the word is then an earlier one's.
-                found[int(number)] = Ending("" if statuses else word, status)
+                found[int(number)] = Ending("" if statuses else word, status, int(pid or 0))
     return found
 
 
@@ -106,19 +118,35 @@ def _notes_of(folder: RunFolder, component: str, rank: int | None) -> list[Path]
 
 
 def _is_worker() -> bool:
-    """One of `multiprocessing` always leaves by `_exit`, which would pass for a kill."""
+    """A pool of `multiprocessing` kills its workers once their work is done, which is no crash."""
     module = sys.modules.get("multiprocessing")
     return bool(module and module.parent_process())
 
 
+@cache
+def _watch_quick_exits() -> None:
+    """Have `os._exit` note its status. It runs no handler, and so would pass for a kill."""
+    quick_exit = os._exit
+
+    @wraps(quick_exit)
+    def noted_exit(status: int) -> NoReturn:
+        for note in list(_latest.values()):
+            note.add_status(status & 255)
+        quick_exit(status)
+
+    os._exit = noted_exit
+
+
 def _note_fatal_error() -> None:
-    """Tk and consoles also record errors, which have not reached the outermost frame."""
+    """Tk and consoles also record errors, which have not reached the outermost frame.
+
+    If a program dies of the end of its streams, only its status counts.
+    """
     error, trace = getattr(sys, "last_value", None), getattr(sys, "last_traceback", None)
     if trace and not trace.tb_frame.f_back:
-        is_an_end = isinstance(error, EndOfStream | RunStopped | StepReleased)
         for note in _latest.values():
-            if is_an_end or (note.is_orderly and isinstance(error, BrokenPipeError)):
-                note.say(AT_END)
+            if isinstance(error, EndOfStream | RunStopped | StepReleased):
+                note.say(ENDED)
             elif not note.is_orderly:
                 note.say(RAISED + type(error).__name__)
 

@@ -259,12 +259,18 @@ class Job:
         return [*self._srun, *parts[1:]]
 
     def counted_step(
-        self, component: str, command: str, ranks: int, group: Group, patience: int
+        self,
+        component: str,
+        command: str,
+        ranks: int,
+        group: Group,
+        patience: int,
+        ok: Sequence[int] = (),
     ) -> Task:
         """A step for which Slurm finds free CPUs and GPUs, or fails to within `patience`."""
         nodes = f"--nodes=1-{min(ranks, len(self.nodes_of(group)))}"
         step = [*self._srun, "--exact", nodes, f"--immediate={patience}"]
-        return Task(component, None, [*step, *self._ranks(component, command, ranks, group)])
+        return Task(component, None, [*step, *self._ranks(component, command, ranks, group, ok)])
 
     def launcher_step(self, component: str, command: str, group: Group) -> Task:
         """Every srun is sent to the group, also one that a script or `mpirun` calls."""
@@ -279,7 +285,12 @@ class Job:
         return task
 
     def placed_step(
-        self, component: str, command: str, hosts: list[str], own_launcher: bool
+        self,
+        component: str,
+        command: str,
+        hosts: list[str],
+        own_launcher: bool,
+        ok: Sequence[int] = (),
     ) -> Task:
         """To any launcher, the job appears to be just `hosts`."""
         counts, group = Counter(hosts), self.group_of[hosts[0]]
@@ -304,7 +315,7 @@ class Job:
             "PRTE_MCA_ras_base_launch_orted_on_hn": "1",
         }
         if not own_launcher:
-            step = ["srun", "--overlap", *self._ranks(component, command, len(hosts), group)]
+            step = ["srun", "--overlap", *self._ranks(component, command, len(hosts), group, ok)]
             return Task(component, None, step, variables, files)
         if by_srun:
             variables["SLURM_KILL_BAD_EXIT"] = os.environ.get("SLURM_KILL_BAD_EXIT", "1")
@@ -314,19 +325,24 @@ class Job:
         task.variables, task.files = {**task.variables, **variables}, files
         return task
 
-    def _ranks(self, component: str, command: str, ranks: int, group: Group) -> list[str]:
+    def _ranks(
+        self, component: str, command: str, ranks: int, group: Group, ok: Sequence[int]
+    ) -> list[str]:
         """Slurm signals every process. The shell outlives a request for a checkpoint, and on
-        SIGTERM it waits for the rank, since its exit would end the step."""
+        SIGTERM it waits for the rank, since its exit would end the step. So would any status but
+        0, and the shell therefore gives 0 for those that are `ok`."""
         # Slurm 24.11 refuses this option beside a job's --cpus-per-gpu.
         cpus = [f"--cpus-per-task={group.threads}"] if group.setting("SLURM_CPUS_PER_TASK") else []
         traps = "trap : USR1 USR2; trap 'exit 143' TERM"
         start = f"{traps}; export GRIDLINK_RANK=$SLURM_PROCID {ONE_RANK}=''"
         own = shell(f"{traps}; eval {shlex.quote(command)}")  # Its `exec` must leave ours in place.
+        successes = "|".join(map(str, (0, *ok)))
+        leave = f"status=$?; case $status in {successes}) exit 0;; esac; exit $status"
         return [
             *(*group.options, *_ANY_STEP, "--kill-on-bad-exit=1", "--wait=0", "--label"),
             *(f"--job-name={component}", f"--ntasks={ranks}", *cpus),
             *([f"--mpi={self._mpi_plugin}"] if ranks > 1 and self._mpi_plugin else []),
-            *shell(f"{start}; {shlex.join(own)}; exit $?"),
+            *shell(f"{start}; {shlex.join(own)}; {leave}"),
         ]
 
     @cached_property

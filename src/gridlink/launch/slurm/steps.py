@@ -153,14 +153,15 @@ class ComponentSteps:
 
     def _task(self, name: str) -> Task:
         spec, how = self._specs[name], starts(self._specs[name])
+        ok = spec.ok_statuses or ()
         if how == "and places its ranks":
             return self._job.launcher_step(name, spec.command, self._groups[name])
         if how == "one rank" and not self._placed:
             patience = max(LEAST_PATIENCE, round(self._run.lost))
             return self._job.counted_step(
-                name, spec.command, spec.ranks, self._groups[name], patience
+                name, spec.command, spec.ranks, self._groups[name], patience, ok
             )
-        task = self._job.placed_step(name, spec.command, self._layout[name], how == "its ranks")
+        task = self._job.placed_step(name, spec.command, self._layout[name], how == "its ranks", ok)
         if shares_a_node(self._layout, name) or not self._placed:
             unbind(task)
         seats = self.seats()

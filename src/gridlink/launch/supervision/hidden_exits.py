@@ -1,39 +1,48 @@
 """What the notes of a task's ranks say against the status 0 of its command."""
 
+import signal
 from collections.abc import Mapping
+from typing import NamedTuple
 
-from gridlink.client.calls.exit_note import AT_END, DETACHING, OPEN, RAISED, UNWINDING, Ending
-from gridlink.config.command_status import forgives, has_pipe, is_only_python
+from gridlink.client.calls.exit_note import DETACHING, OPEN, RAISED, UNWINDING, Ending
+from gridlink.config.spec import ComponentSpec
 
-
-def why_crashed(ending: Ending, command: str) -> str:
-    """However far the rank had come."""
-    if ending.word.startswith(RAISED):
-        return f"had left on {ending.word.removeprefix(RAISED)}"
-    if ending.word == UNWINDING and ending.status:
-        return f"had left on an exception, and exited with {ending.status}"
-    was_killed = ending.word == OPEN and ending.status is None
-    return why_suspect(ending, command) if was_killed and has_pipe(command) else ""
+_KILLED = 128 + signal.SIGKILL
+"""Stands for the status of a rank that has ended its link and has left none."""
 
 
-def why_suspect(ending: Ending, command: str) -> str:
-    """It is a crash if the rank had steps left. A script may know a status that means success."""
-    if ending.word == AT_END or is_only_python(command):
-        return ""
-    if ending.status is None and ending.word in (OPEN, UNWINDING):
-        return "had been killed, or had left by _exit without an orderly close"
-    if ending.status and not forgives(command, ending.status):
-        return f"had itself exited with {ending.status}"
-    return ""
+class Fault(NamedTuple):
+    what: str
+    """It follows the rank's name in a sentence."""
+    remedy: str = ""
+    """For a user who meant it."""
 
 
-def meant_closes(endings: Mapping[int, Ending]) -> dict[int, int]:
-    """By rank, the lives that asked to detach and exited with 0, unless a sibling is failing."""
-    for word, status in endings.values():
-        if status or (status is None and word.startswith((UNWINDING, RAISED))):
+def fault_of(ending: Ending, spec: ComponentSpec) -> Fault | None:
+    """Why a rank whose process is gone has not itself ended well, however far it had come."""
+    word, status, _ = ending
+    if word.startswith(RAISED):
+        return Fault(f"had left on {word.removeprefix(RAISED)}")
+    if status is None and word in (OPEN, UNWINDING):
+        return Fault("had been killed, or had left by _exit without an orderly close")
+    if spec.is_ok(_KILLED if status is None else status):
+        return None
+    if status is None:
+        remedy = f"If that is how it ends, add {_KILLED} to `ok_statuses`."
+        return Fault("had been killed after it had ended its link, or had left by _exit", remedy)
+    if word == UNWINDING:
+        return Fault(f"had left on an exception, and exited with {status}")
+    remedy = f"If {status} means success, add it to `ok_statuses`."
+    return Fault(f"had itself exited with {status}", remedy)
+
+
+def meant_closes(endings: Mapping[int, Ending], spec: ComponentSpec) -> dict[int, int]:
+    """By rank, the lives that asked to detach and ended well, unless a sibling is failing."""
+    for word, status, _ in endings.values():
+        if word.startswith((UNWINDING, RAISED)) if status is None else not spec.is_ok(status):
             return {}
     return {
         rank: int(word.removeprefix(DETACHING))
-        for rank, (word, status) in endings.items()
-        if status == 0 and word.startswith(DETACHING)
+        for rank, (word, status, _) in endings.items()
+        if status is not None and word.startswith(DETACHING)
     }

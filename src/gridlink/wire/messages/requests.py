@@ -159,10 +159,8 @@ class JudgeExits(Request):
     ranks: dict[str, list[int]]
     must_close: list[str] = []
     """The components whose programs cannot end well without a close."""
-    suspects: dict[str, dict[int, str]] = {}
-    """By component and rank, how its own process ended, if that was not with 0."""
     meant: dict[str, dict[int, int]] = {}
-    """Likewise, the lives that have closed and exited with 0, under a launcher that runs on."""
+    """By component and rank, the lives that closed and ended well, while their launcher runs."""
 
 
 class ExitVerdict(Reply):
@@ -170,8 +168,6 @@ class ExitVerdict(Reply):
     """By component and rank, why it has not finished."""
     sure: bool = True
     """False if a later survey may show more."""
-    awaited: dict[str, list[int]] = {}
-    """The ranks that have work left and have not joined, but may while other tasks run."""
     reading: set[str] = set()
     """The components of which one of these ranks has reads or a checkpoint left in this job."""
 
