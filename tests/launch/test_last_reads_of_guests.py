@@ -9,7 +9,7 @@ import gridlink
 from gridlink.client import admin
 from gridlink.launch.supervision.last_reads import LastReads
 from tests.cluster.seeds import etcd_or_skip
-from tests.harness import wait_until
+from tests.harness import gridlink_command, wait_until
 from tests.launch.runs import free_seeds, start_machine
 from tests.launch.test_what_counts_as_finished import job, write
 from tests.runs.stories import model
@@ -136,6 +136,22 @@ def test_an_idle_guest_is_named_and_dropped_after_lost(start_run):
     command, link = with_guest(start_run, "run.end = 40\ntimeouts.lost = 8")
     assert "notebook is dropped" in command.result()
     link.abort()
+
+
+@pytest.mark.parametrize("is_frozen", [True, False])
+def test_a_guest_archiver_gives_0_only_if_it_has_every_saved_read(start_run, is_frozen):
+    command = job(run := lone_ocean(start_run, "run.end = 20\ntimeouts.lost = 8"))
+    wait_until((run.path / "joined").exists)
+    archiver = run.start(gridlink_command("archive", "--every", "10s", "--reduce", "instant"))
+    wait_until(lambda: any(r.component == "guest_archiver" and r.call for r in run.status().ranks))
+    if is_frozen:
+        archiver.pause()
+    (run.path / "attached").touch()
+    assert ("guest_archiver is dropped" in command.result()) == is_frozen
+    if is_frozen:
+        archiver.resume()
+    assert archiver.wait() == is_frozen, archiver.output
+    assert ("the archive lacks that read" in archiver.output) == is_frozen
 
 
 def test_no_job_waits_for_a_mean_that_it_has_not_completed(start_run):
