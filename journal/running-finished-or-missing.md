@@ -1,5 +1,7 @@
 # A launched rank is running, finished or missing
 
+[A later rule](finished-is-a-record.md) replaces what this says of ranks that never joined, and of a command's words.
+
 ## The problem
 
 Each launcher inferred a rank's fate from its task's status, and whatever it had not foreseen counted as running, or

@@ -355,8 +355,8 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A detached merge's `next_time` was past a get that had failed](cuts51-03-next-time-of-a-detached-merge.md)
 - [`detach()` failed if the rank's holders were gone](cuts51-04-a-detach-without-holders.md)
 - [A detached rank that was killed passed for finished](cuts52-01-a-killed-rank-passed-for-finished.md)
-- [A crash elsewhere ends a detached rank's last work, and the job gives 0 (partly open)](cuts52-02-a-crash-elsewhere-ends-a-leavers-last-work.md)
-- [An earlier crash fails the job of a rank that detaches later (open)](cuts53-01-an-old-crash-fails-a-later-detach.md)
+- [A crash elsewhere ends a detached rank's last work, and the job gives 0](cuts52-02-a-crash-elsewhere-ends-a-leavers-last-work.md)
+- [An earlier crash fails the job of a rank that detaches later](cuts53-01-an-old-crash-fails-a-later-detach.md)
 - [`Grid.lon` showed a damaged copy of a large grid](damaged-copy-of-a-grid.md)
 - [An old disk beside a log with one rotten step passed for the whole shard](disks3-01-old-disk-beside-a-rotten-step.md)
 - [A given-up broker that woke made its machine end healthy ranks](disks3-02-given-up-broker-fails-the-run.md)

@@ -19,3 +19,5 @@ detached, if one is killed after the error has left its `with` block. Neither ha
 
 **Test.** `test_a_rank_that_is_killed_after_it_has_caught_the_error_starts_again` in tests/runs/test_a_crash_just_after_a_rank_has_left.py. I saw it fail without the fix, under both recoveries.
 The tester's script now ends with a whole summary. No test has a launcher.
+
+**Ended in 0.8.0.** [No crash of a detached rank is forgiven](../finished-is-a-record.md), which covers both of the cases above. Each has a test in that file.

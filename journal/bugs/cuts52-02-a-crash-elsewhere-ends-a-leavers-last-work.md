@@ -1,4 +1,4 @@
-# A crash elsewhere ends a detached rank's last work, and the job gives 0 (partly open)
+# A crash elsewhere ends a detached rank's last work, and the job gives 0
 
 `cuts52/02`
 
@@ -14,12 +14,13 @@ The tester's stories now give 1: the producer's crash with and without `--share`
 
 **Cost.** The job also fails if the restart ends such a rank while it is only starting or exiting, before checkpoints have left it behind.
 
-**Still open.** Once its peers' checkpoints have left the rank behind, the supervisor does without it at any try. A crash after that still ends its last work, and the job gives 0.
+**What 0.7.0 left open.** Once its peers' checkpoints have left the rank behind, the supervisor does without it at any try. A crash after that still ends its last work, and the job gives 0.
 By reading, so does a rewind past the last checkpoint of a component whose ranks have all detached, which is not started again.
 
 **Tried.** journal/paths/a-rank-left-behind-must-finish-too.patch asks for a first try there too. The expected failure then passes, and so did four tests of crashes after a rank has left.
 But a job whose rank only waits for its peers to end, as in `MPI_Finalize`, then fails after one crash: I saw that, and saw it recover without the patch. By reading, so would any later job
 with a crash while that rank is starting. The supervisor cannot tell these from last work. A whole fix would leave a closed, detached rank running through the restart. I had no time for that.
 
-**Tests.** `test_it_fails_if_a_producers_crash_broke_off_that_work` in tests/runs/test_a_crash_just_after_a_rank_has_left.py. I saw it fail without the fix. No test has `--share`.
-tests/known_issues/test_last_work_of_a_rank_left_behind.py shows what is open.
+**Ended in 0.8.0.** [Restarts and rewinds spare such a rank](../finished-is-a-record.md), and the count of starts is gone.
+
+**Tests.** tests/runs/test_a_crash_just_after_a_rank_has_left.py, with `--share` and `mpirun` too.

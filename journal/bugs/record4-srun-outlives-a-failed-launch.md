@@ -8,8 +8,8 @@ It repeats whenever one node cannot open its tasks' output file. If nobody waits
 **Cause.** In Slurm 22.05, a task that was never started is no bad exit, so `--kill-on-bad-exit` leaves the others running. Nor does it count in srun's status. The rank
 has no life, so the coordinator cannot tell it from one that is slow to join.
 
-**What is fixed.** [A rank that never joined beside its siblings](jobs41-a-rank-that-never-joined-beside-its-siblings.md) now fails the job after srun's 0. That leaves the false 0
-to a command that is only a Python program, whose 0 is believed, and to one with `|| true`. `srun python ocean.py` is not believed.
+**What is fixed.** [A rank that never joined beside its siblings](jobs41-a-rank-that-never-joined-beside-its-siblings.md) now fails the job after srun's 0. Since 0.8.0 that
+[holds for every command](../finished-is-a-record.md). The partners' wait is still open.
 
 **What was tried, and undone.** [The patch](../paths/a-failed-launch-read-from-the-log.patch) looks for srun's line in the step's output, and then restarts the step. It cured both
 symptoms. But [it failed right jobs](jobs51-01-another-launchs-failure-fails-a-finished-job.md), and [missed a line that was redirected or buried](jobs51-03-a-hidden-failed-launch.md).
@@ -20,4 +20,4 @@ A sound fix needs a sign from each task that it was started, or Slurm's own acco
 
 **Remedy.** Repair or exclude the node, and submit the job again. Tried, with the missing folder made: the next job made every read.
 
-**Tests.** Expected failures of both symptoms are in tests/known_issues/test_steps_that_lack_a_task.py. `test_a_step_that_lacked_a_task_has_not_finished` in tests/launch/test_failed_launches.py has the fixed part.
+**Tests.** An expected failure of the wait is in tests/known_issues/test_steps_that_lack_a_task.py. `test_a_step_that_lacked_a_task_has_not_finished` in tests/launch/test_failed_launches.py has the fixed part.

@@ -131,7 +131,7 @@ def test_no_other_user_can_open_the_locks(start_run):
     run = start_run(pair(), up=False)
     run.dir.mkdir()
     (run.dir / "launch.lock").touch(0o644)
-    run.file.write_text(pair(ocean={"command": "true"}))
+    run.file.write_text(pair(ocean={"command": "true", "optional": True}, air={"optional": True}))
     assert cli("run", run.file, "--dir", run.dir, umask=0o022).returncode == 0
     modes = [stat.S_IMODE(file.stat().st_mode) for file in run.dir.rglob("*.lock")]
     assert modes == [0o600] * 5

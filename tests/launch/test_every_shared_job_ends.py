@@ -36,9 +36,14 @@ def shares(start_run):
     return run, start
 
 
-def test_a_rank_may_finish_without_joining(shares):
-    _, start = shares
-    assert [machine.wait() for machine in start(4)] == [0] * 4
+@pytest.mark.parametrize("optional", [True, False])
+def test_only_an_optional_rank_may_finish_without_joining(shares, optional):
+    run, start = shares
+    key = 'extra.py"\noptional = true' if optional else 'extra.py"'
+    run.file.write_text(run.file.read_text().replace('extra.py"', key))
+    machines = start(4)
+    assert [machine.wait() for machine in machines] == [0 if optional else 1] * 4
+    assert "extra rank 0 gave the status 0, but had not joined" in machines[3].output
 
 
 @pytest.mark.parametrize("joins", [True, False])

@@ -13,6 +13,7 @@ from gridlink.launch.supervision.false_ends import FalseEnds
 from gridlink.launch.tasks import tasks_of
 from gridlink.wire.status import RankStatus, Status
 from tests.harness import gridlink_command
+from tests.launch.test_what_counts_as_finished import job
 from tests.runs.stories import pair, table
 
 
@@ -90,11 +91,13 @@ def test_a_reader_loses_no_step_between_its_close_and_its_crash(start_run, detac
     assert "Restarting it" in process.result()
 
 
-def test_if_it_had_detached_itself_its_crash_fails_that_job_and_not_the_next(start_run):
+def test_if_it_had_detached_itself_every_job_fails_until_it_has_ended_well(start_run):
     run, process = crash_after_closing(start_run, "link.detach()")
     assert process.wait() == 1 and "air was detached" in process.output
-    again = run.start(gridlink_command("run", run.file, "--dir", run.dir))
-    assert "goes on without it" in again.result()
+    assert (again := job(run)).wait() == 1 and "test `link.detached`" in again.output
+    program = run.path / "model.py"
+    program.write_text(program.read_text().replace("else:", "elif not link.detached:"))
+    assert "Restarting" not in job(run).result()
 
 
 STOPS_EARLY = """
