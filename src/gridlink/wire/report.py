@@ -92,6 +92,8 @@ class RankReport(Struct, array_like=True):
     """By output, a put that far has. The rank commits it in any call, if it has not yet."""
     one_copy: dict[str, tuple[int, int]] = {}
     """As in `RankStatus`."""
+    withheld: dict[str, int] = {}
+    """By output, the first put that is not served until the component's ranks have vouched."""
 
     @property
     def waits(self) -> list[Wait]:

@@ -63,6 +63,11 @@ def report(
             found.uncommitted = {
                 n: t for n, t in found.outputs.items() if (component, rank, n) in unsure
             }
+            found.withheld = {
+                name: stream.withheld_from
+                for name, stream in member.streams.items()
+                if stream.is_withheld
+            }
             found.inputs = {
                 name: unread.get(f"{component}.{name}", {}).get(rank, cursor.unread)
                 for name, cursor in member.cursors.items()

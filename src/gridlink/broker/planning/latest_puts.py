@@ -11,17 +11,17 @@ from gridlink.wire.body import Body, Buffer
 
 
 def set_aside(state: ShardState, name: str) -> Body | None:
-    """For each rank: its first unsaved put, and whether the one that is named is here."""
+    """For each rank: its first unsaved or withheld put, and whether the named one is here."""
     with suppress(ValueError, KeyError):
         component, output, time = name.split()
         found = {}
         for rank, member in state.members[component].items():
             stream, t = member.streams[output], int(time)
-            is_here = t >= 0 and (
+            is_here = 0 <= t < stream.withheld_from and (
                 _saved(stream, t, stream.newest.set_aside(t)) is not None
                 or bool(state.piece_named(f"{component} {rank} {output} {t}"))
             )
-            found[rank] = stream.next, is_here
+            found[rank] = min(stream.next, stream.withheld_from), is_here
         return Body.of(msgspec.msgpack.encode(found))
     return None
 

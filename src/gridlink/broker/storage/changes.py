@@ -41,6 +41,8 @@ class Changes:
             self._touched.add((entry.component, entry.rank))
         elif type(receipts := entry.write) is m.Receipts:
             self._touched.update((receipts.component, rank) for rank in receipts.unread)
+        elif type(show := entry.write) is m.ShowPuts:
+            self._touched.update(key for key in self._extents if key[0] == show.component)
         else:
             self.forget()
 

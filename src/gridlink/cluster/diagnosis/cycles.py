@@ -83,6 +83,12 @@ class CycleFinder:
         view = self._view
         for waiter, ((reader, _), _) in zip(cycle, [*cycle[1:], cycle[0]], strict=True):
             wait = self._waits[waiter]
+            if wait.call == "get" and view.components[reader].unvouched:
+                return (
+                    f"{reader} has restarted, and its new puts are served only once all its ranks "
+                    "have vouched for their saved ones. Have each repeat those puts, or ask "
+                    "link.next_time(output) before its first get."
+                )
             held = waiter.key[0], wait.name, reader
             for coupling in view.couplings.values() if wait.call == "put" else ():
                 ends = coupling.producer, coupling.input.output, coupling.consumer

@@ -118,6 +118,26 @@ class RootCauseClassifier:
             state = "is two intervals overdue with its checkpoint"
         return Root("behind", *key, unread, f"{state} ({where})")
 
+    def unvouched(self, key: Rank, coupling: Coupling, time: int, waited: float) -> Root:
+        """A rank that waits for nobody, while its peers' new puts are withheld until it vouches."""
+        root, report = self.rank(key, coupling, False, time, waited), self._ranks.get(key)
+        state, error, left = root.state, root.failure.kind if root.failure else "", root.left
+        if report and root.kind == "computing":
+            reason = f": {report.reason}" if report.reason else ""
+            state = f"is alive (process {report.pid} on {report.host}{reason})"
+        elif report and root.kind == "closed":
+            error, left = "PeerLost", self._view.spec.lost - min(waited, report.away or report.idle)
+        elif root.due:  # It has left on an error that says more.
+            return root
+        state += (
+            f', and has yet to vouch for its puts of "{coupling.input.output}" from t={time}. '
+            f"{key[0]} has restarted, so its ranks' new puts are served only once the others have "
+            "repeated their saved ones, or have gone on past them"
+        )
+        found = _failing(root.kind, key, time, state, error, left)
+        found.idle = root.idle
+        return found
+
     def short_of_cut(self, key: Rank, coupling: Coupling, time: int, waited: float) -> Root:
         """A rank that waits for nobody, while a put waits for the run's next cut."""
         report = self._ranks.get(key)

@@ -16,6 +16,7 @@ from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root, RootCaus
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.coupling import Coupling
+from gridlink.wire.messages import ANY
 from gridlink.wire.report import Wait, WaitEdge
 from gridlink.wire.status import CauseKind
 
@@ -120,6 +121,8 @@ class WaitForGraph:
             else self._root(key, coupling, puts, time, seconds)
             for key in blockers
         ]
+        if not puts:
+            needs += self._awaited_for_vouching(coupling, edge.blockers, time, seconds)
         if not needs and not edge.blockers:
             needs = [
                 self._shard_root(shard, name, time)
@@ -138,6 +141,31 @@ class WaitForGraph:
                 self._readers[group] = partial(self._root, reader, coupling, puts, time, seconds)
             for waiter in waiters:
                 self._needs[waiter].append(group)
+
+    def _awaited_for_vouching(
+        self, coupling: Coupling, blockers: list[int], time: int, waited: float
+    ) -> list[object]:
+        """What a get waits for, if some of these ranks have made its put and that is withheld."""
+        producer, output = coupling.producer, coupling.input.output
+        reports = filter(None, (self._ranks.get((producer, rank)) for rank in blockers))
+        saved = (each for each in reports if each.outputs.get(output, 0) > time)
+        if (first := min((each.withheld.get(output, ANY) for each in saved), default=ANY)) > time:
+            return []
+        ranks = self._registry.edges.of(producer).awaited(output, first, time)
+        return [
+            Waiter(key)
+            if key in self._blocked
+            else self._vouching_root(key, coupling, first, waited)
+            for key in ((producer, rank) for rank in ranks)
+        ]
+
+    def _vouching_root(self, key: Rank, coupling: Coupling, time: int, waited: float) -> Root:
+        if (root := self._roots.get(name := (key, "vouching", coupling.key, time))) is None:
+            root = self._roots[name] = self._judge.unvouched(key, coupling, time, waited)
+            root.coupling = coupling.key
+        if root.kind == "absent" and root.failure:
+            root.left = min(root.left, self._judge.left_to_join(key[0], waited))
+        return root
 
     def _link_cut(
         self, coupling: Coupling, edge: WaitEdge, waiters: list[Waiter], seconds: float

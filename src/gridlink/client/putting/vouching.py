@@ -1,0 +1,79 @@
+"""Tells a rank's holders which of its earlier lives' puts this life stands by.
+
+Until it has, the other ranks' new puts of those steps are withheld: see `cluster.edges`. A life
+vouches for a put by repeating it, or by a call which shows that it is not going to. It vouches as
+that call begins, since the call may have to wait for a reader of the withheld puts.
+"""
+
+from collections.abc import Callable
+
+from gridlink.wire import messages as m
+
+
+class Vouching:
+    def __init__(self, tell: Callable[[m.Vouch], object]) -> None:
+        self._tell = tell
+        self.launch = 0
+        self.owed: m.Ranges = {}
+        """The saved puts that this life has yet to vouch for. It is empty in a usual step."""
+        self._has_checkpoints = False
+        self._has_called = False
+        self._replaying: set[str] = set()
+        """The outputs that it has put, and whose `next_time` it has not asked since."""
+        self._skipping: set[str] = set()
+        """The outputs whose `next_time` it has asked, and that it has not put since."""
+        self._differed: dict[str, int] = {}
+        """By output, the time after a replay that has raised, until the model goes on."""
+
+    def begin(self, joined: m.Joined, has_checkpoints: bool) -> None:
+        self.owed, self._has_checkpoints = dict(joined.unvouched), has_checkpoints
+
+    def answer(self, relaunched: m.Relaunched) -> None:
+        """Say that this life goes on, while another rank has restarted."""
+        self.launch = max(self.launch, relaunched.launch)
+        self._tell(m.Vouch({}, self.launch))
+
+    def asked_next_time(self, output: str) -> None:
+        self._replaying.discard(output)
+        self._skipping.add(output)
+
+    def putting(self, output: str, time: int, is_new: bool, model_time: int) -> None:
+        """A put begins. One that no life has saved comes after all the saved puts of any output."""
+        self._skipping.discard(output)
+        self._replaying.add(output)
+        if is_new:
+            return self._vouch(dict.fromkeys(self.owed, m.ANY))
+        self._vouch(self._left_behind(model_time) | {output: time})
+
+    def replayed(self, output: str, before: int) -> None:
+        """A replay has been accepted."""
+        self._vouch({output: before})
+
+    def differed(self, output: str, before: int) -> None:
+        """A replay raises. The saved put counts as this life's only if the model goes on."""
+        self._differed[output] = before
+
+    def getting(self, time: int) -> None:
+        """A get begins. Without checkpoints, a model goes on from wherever it had stopped."""
+        skipped = self._skipping if self._has_checkpoints else self.owed
+        self._vouch(self._left_behind(time) | dict.fromkeys(skipped, m.ANY))
+
+    def closing(self) -> None:
+        """A close in good order begins. It does not finish a replay that was broken off."""
+        self._vouch(dict.fromkeys(self.owed.keys() - self._replaying, m.ANY))
+
+    def _left_behind(self, time: int) -> dict[str, int]:
+        """What any put or get vouches for: the puts before a life's first call, or a mismatch."""
+        found = {} if self._has_called else dict.fromkeys(self.owed, time)
+        found, self._differed, self._has_called = found | self._differed, {}, True
+        return found
+
+    def _vouch(self, before: dict[str, int]) -> None:
+        owed = self.owed
+        news = {name: t for name, t in sorted(before.items()) if name in owed and t > owed[name][0]}
+        for name, time in news.items():
+            stop = owed.pop(name)[1]
+            if time < stop:
+                owed[name] = time, stop
+        if news:
+            self._tell(m.Vouch(news, self.launch))
