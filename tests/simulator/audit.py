@@ -128,6 +128,11 @@ def _steps(members):
                 yield from [feed.total] if feed.total else ()
 
 
+def is_writing(world):
+    brokers = (each for each in world.brokers.values() if each.alive)
+    return any(replica.store.busy for each in brokers for replica in each.node.replicas.values())
+
+
 def check_storage(world):
     """At rest, a broker has in memory only what its states name, and few files besides."""
     for broker in world.brokers.values():

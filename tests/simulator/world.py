@@ -132,6 +132,7 @@ class World:
             known = self._all_know(before)  # A broker's rest begins only when it hears.
             sleep(1.5)
             if known and self._all_know(before) and self.whole():
+                until(lambda: not audit.is_writing(self), 2)  # A write holds on to its pieces.
                 return audit.check_storage(self)
         raise Breach("unrepaired", f"{self.placements()}")
 
