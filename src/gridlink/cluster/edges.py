@@ -4,7 +4,7 @@ A crash can leave one rank's piece of a step saved, and another's not. If the mo
 to the same bits, a read of that step would mix two lives. So each shard withholds the puts that a
 rank makes after it has joined again. The earliest such put is the component's *edge*. From there
 on, a step is served only once every rank has *vouched* for its saved piece of that step, usually by
-putting the same bytes again. `client.putting.vouching` lists the other ways.
+putting the same bytes again. `client.net.vouching` lists the other ways.
 
 A *launch* is one start of the component's ranks. A new one begins when a rank joins for the second
 time since the last one began, or for the first time since a restart or a stop of the run. What was
