@@ -309,29 +309,6 @@ class RunHandle:
         """Asks the run's next start for a carryover, without which no mask can widen."""
         widening.request(self.path).touch()
 
-    def note_missed_values(self, link: Link, output: str, t: int, cell: int) -> None:
-        """The mask's sample missed some of that put, as in that cell."""
-        notes = widening.missed(self.path, link.component)
-        spec = link.spec.outputs[output]
-        cut = max(t - bool(spec.ahead), spec.begin)  # No put is ahead of the beginning.
-        widening.note_miss(notes, len(link.rewinds), cut, widening.Miss(output, t, cell))
-
-    def missed_values(self, link: Link) -> dict[Path, widening.Miss]:
-        """By note, those that are neither settled nor rewound."""
-        notes = widening.missed(self.path, link.component)
-        return widening.open_misses(notes, link.rewinds, link.spec.outputs)
-
-    def settle_missed_values(self, note: Path) -> None:
-        """They have been put, or the user goes on without them."""
-        widening.settle(note)
-
-    def has_rewound_missed_values(self, component: str) -> bool:
-        """Only then may its mask widen for them: its other ranks may have put that step."""
-        if not (notes := widening.noted_misses(widening.missed(self.path, component))):
-            return False
-        rewinds = admin.browse(self._folder, 60).run.rewinds
-        return any(widening.is_rewound(note, rewinds) for note in notes)
-
     def note_widening(self, narrow: str, wide: Grid) -> None:
         """After a carryover, a `join` takes `wide` for the grid with the digest `narrow`."""
         widening.note(self.path, narrow, wide.digest)
@@ -395,6 +372,10 @@ class RunHandle:
     def as_archiver(self) -> AbstractContextManager[None]:
         """A link that is made within it gets each saved step in the units that the step had."""
         return joining_as("archive")
+
+    def as_viewer(self) -> AbstractContextManager[None]:
+        """A link that is made within it may read past a stand-in's region, as missing cells."""
+        return joining_as("viewer")
 
     def as_stand_in(self) -> AbstractContextManager[None]:
         """A link that is made within it throws its reads away, so it needs no areas for them."""

@@ -48,8 +48,9 @@ def test_a_value_that_the_masks_sample_missed_is_not_dropped(start_run, tmp_path
     records = np.stack([SOUTH, ONES, *[SOUTH] * 30])
     paths = saved([dataset(records, days=np.arange(32))], tmp_path)
     run = start_run(run_file())
-    with pytest.raises(ConfigError, match='t=86400, "x" has values in cells'):
-        stand_in(RunHandle(run.folder.path), "files", Forcing(paths))
+    stand_in(RunHandle(run.folder.path), "files", Forcing(paths, until=DAY))
+    with run.join("model", grid=grid_of(4)) as link:
+        assert [link.get("in", t, timeout=60)["x"].count() for t in (0, DAY)] == [4, 8]
 
 
 def rotated(rlat=(0, 1, 2), rlon=(17, 18, 19, 20), **fields):

@@ -1,12 +1,18 @@
 """Values that the sample of a stand-in's mask missed are never left out unless the user says so."""
 
+import os
 import subprocess
 import sys
 
 import numpy as np
 import pytest
 
-from tests.bindings.forced import saved
+from gridlink import ConfigError, RunHandle
+from gridlink.config.runfile import parse
+from gridlink.forcing import Forcing, ForcingData, grid, mask_check
+from gridlink.grids.files.values import data_on
+from gridlink.wire.folder import RunFolder, RunManifest
+from tests.bindings.forced import DAY, run_file, saved
 from tests.bindings.netcdf_files import dataset
 from tests.bindings.test_spreading_ice import SMALL_SAMPLES
 from tests.harness import gridlink_command
@@ -18,36 +24,7 @@ with gridlink.join("model", grid=grid) as link:
     for t in range(link.restart_time, link.run.end, 86400):
         print("read", t // 86400, link.get("in", t)["x"].max().round(), flush=True)
         link.checkpoint(t + 86400)
-open(f"model.{link.run.end // 86400}", "w").close()
 """
-FAILING_LAST = """
-import os, time
-from gridlink.apps import stand_in
-from gridlink.forcing import HiddenValues
-def at(data, output, t, at=stand_in.ForcingData.at):
-    try:
-        return at(data, output, t)
-    except HiddenValues:
-        while not os.path.exists("model.5"):
-            time.sleep(0.05)
-        raise
-stand_in.ForcingData.at = at
-"""
-"""Or the job might end between a get and its checkpoint, where no run can be redecomposed."""
-FAILING_IN_TURN = """
-import os, time
-from gridlink import RunHandle
-def wait_for(path):
-    while not os.path.exists(path):
-        time.sleep(0.05)
-def in_turn(handle, link, output, t, cell, note=RunHandle.note_missed_values):
-    wait_for({"out": "model.3", "second": "noted.out"}[output])
-    note(handle, link, output, t, cell)
-    open(f"noted.{output}", "w").close()
-    wait_for("noted.second")
-RunHandle.note_missed_values = in_turn
-"""
-STOP = "records that were sampled"
 
 
 class Chain:
@@ -94,155 +71,137 @@ class Chain:
         self.gridlink("rewind", "--to", f"{day}d").check_returncode()
 
 
-def has_stopped(job):
-    return job.returncode == 1 and STOP in job.stderr
+def has_read(job, day, value=7):
+    assert not job.returncode, job.stderr
+    return f"read {day} {value}.0" in job.stdout
 
 
-def test_a_forcing_file_that_is_named_as_the_grid_is_watched_too(tmp_path):
+@pytest.mark.parametrize(("ranks", "is_named"), [(1, False), (2, False), (1, True)])
+def test_a_first_job_has_the_values_that_the_sample_missed(tmp_path, ranks, is_named):
     chain = Chain(tmp_path, 2)
-    grid = f'grid = "{chain.path}"'
-    assert has_stopped(chain.job(4, grid=grid))
-    chain.rewind(0)
-    done = chain.job(4, grid=grid)
-    assert not done.returncode and "read 2 7.0" in done.stdout, done.stderr
+    assert has_read(chain.job(4, ranks=ranks, grid=f'grid = "{chain.path}"' * is_named), 2)
 
 
-@pytest.mark.parametrize("remedy", ["--keep-mask", "a corrected file"])
-def test_a_rewind_counts_though_an_earlier_miss_was_dealt_with_otherwise(tmp_path, remedy):
-    chain = Chain(tmp_path, 2, 11)
-    assert has_stopped(chain.job(8))
-    if remedy == "a corrected file":
-        chain.write(11)
-    assert not chain.job(8, stand_in=remedy if remedy == "--keep-mask" else "").returncode
-    assert has_stopped(chain.job(13))
-    chain.rewind(8)
-    done = chain.job(13)
-    assert not done.returncode and "read 11 7.0" in done.stdout, done.stderr
+@pytest.mark.parametrize("ranks", [1, 2, 4])
+def test_so_has_a_later_job_whatever_its_ranks(tmp_path, ranks):
+    """The first of two ranks has no unmasked cell, so the other's puts are whole without it."""
+    chain = Chain(tmp_path, 2, 3)
+    assert not chain.job(1, ranks=2).returncode
+    done = chain.job(5, *["--redecompose"] * (ranks != 2), ranks=ranks)
+    assert has_read(done, 2) and has_read(done, 3)
+
+
+def test_a_job_that_ends_sooner_than_the_run_checks_only_its_own_records(tmp_path):
+    chain = Chain(tmp_path, 6)
+    first = chain.job(8, "--for", "4d")
+    assert first.returncode == 75 and "read 3 1.0" in first.stdout, first.stderr
+    second = chain.job(8, "--for", "4d")
+    assert has_read(second, 6) and "begins again" in second.stderr
+
+
+def test_a_put_that_is_ahead_of_the_jobs_end_is_checked_too(tmp_path):
+    chain = Chain(tmp_path, 6)
+    between = {"every": "2d", "read": ', every = "1d", between = "linear"', "ranks": 2}
+    assert chain.job(8, "--for", "6d", **between).returncode == 75
+    assert has_read(chain.job(8, **between), 6)
+
+
+def test_values_that_were_left_out_do_not_stop_later_jobs(tmp_path):
+    chain, filled = Chain(tmp_path, 2), {"read": ', fill = "nearest"'}
+    assert not chain.job(1, **filled).returncode
+    refused = chain.job(4, **filled)
+    assert refused.returncode == 1 and "read " not in refused.stdout
+    assert "--remask" in refused.stderr and "--keep-mask" in refused.stderr
+    assert has_read(chain.job(4, stand_in="--keep-mask", **filled), 2, 1)
+    assert has_read(chain.job(6, **filled), 5, 1)
+    chain.rewind(1)
+    assert has_read(chain.job(4, "--remask", **filled), 2)
+    assert has_read(chain.job(6, **filled), 5, 1)
+
+
+def test_keep_mask_holds_when_other_masks_may_change(tmp_path):
+    chain = Chain(tmp_path, 2)
+    assert not chain.job(1).returncode
+    chain.write(0, 2)
+    assert has_read(chain.job(4, "--remask", stand_in="--keep-mask"), 2, 1)
+
+
+def leave_a_note_of_0_7_0(chain, day):
+    (notes := chain.folder / chain.run / "files.missed").mkdir()
+    (notes / f"0.{day * DAY}.out").write_text(f'{{"output":"out","time":{day * DAY},"cell":0}}')
+
+
+def test_a_run_that_0_7_0_stopped_before_such_a_put_goes_on_with_its_values(tmp_path):
+    chain = Chain(tmp_path, 2)
+    assert not chain.job(2).returncode
+    leave_a_note_of_0_7_0(chain, 2)
+    assert has_read(chain.job(4), 2)
+    assert has_read(chain.job(5), 4, 1)
 
 
 @pytest.mark.parametrize("remedy", ["rewind", "--keep-mask"])
-def test_other_ranks_do_not_skip_the_put(tmp_path, remedy):
-    """The first of two ranks has no unmasked cell, so the other's puts are whole without it."""
-    chain = Chain(tmp_path, 2)
-    (tmp_path / "sampling.py").write_text(FAILING_LAST + SMALL_SAMPLES)
-    assert not chain.job(1, ranks=2).returncode
-    assert has_stopped(chain.job(5, ranks=2))
-    assert has_stopped(chain.job(6, "--redecompose"))
-    if remedy == "rewind":
-        chain.rewind(1)
-    else:
-        assert not chain.job(6, stand_in=remedy).returncode
-    done = chain.job(8)
-    assert not done.returncode, done.stderr
-    assert ("read 2 7.0" in done.stdout) == (remedy == "rewind")
-
-
-@pytest.mark.parametrize("remedy", ["rewind", "--keep-mask", "a corrected file"])
-def test_nor_do_they_if_their_files_no_longer_cover_it(tmp_path, remedy):
-    chain = Chain(tmp_path, 2)
-    (tmp_path / "sampling.py").write_text(FAILING_LAST + SMALL_SAMPLES)
-    assert not chain.job(1, ranks=2).returncode
-    assert has_stopped(chain.job(5, ranks=2))
-    chain.write(first=3)
-    assert has_stopped(later := chain.job(6, "--redecompose"))
-    assert "do not cover that time" in later.stderr
-    if remedy == "rewind":
-        chain.write(2)
-        chain.rewind(1)
-    elif remedy == "a corrected file":
-        chain.write()
-    done = chain.job(6, stand_in=remedy if remedy == "--keep-mask" else "")
-    assert not done.returncode and ("read 2 7.0" in done.stdout) == (remedy == "rewind")
-    chain.write(first=6)
-    done = chain.job(8)
-    assert not done.returncode and "read 7 1.0" in done.stdout, done.stderr
-
-
-def test_a_branch_from_before_the_put_has_its_values(tmp_path):
-    chain = Chain(tmp_path, 2)
-    assert not chain.job(1).returncode
-    assert has_stopped(chain.job(4))
-    chain.gridlink("branch", "twig", "--to", "1d").check_returncode()
-    assert has_stopped(chain.job(4))
-    chain.run = "twig"
-    done = chain.job(4)
-    assert not done.returncode and "read 2 7.0" in done.stdout, done.stderr
-
-
-def test_a_branch_from_after_it_does_not_skip_it(tmp_path):
-    chain = Chain(tmp_path, 2)
-    (tmp_path / "sampling.py").write_text(FAILING_LAST + SMALL_SAMPLES)
-    assert has_stopped(chain.job(5, ranks=2))
-    chain.gridlink("branch", "twig").check_returncode()
-    chain.run = "twig"
-    assert has_stopped(chain.job(6, "--redecompose"))
-    assert not chain.job(6, stand_in="--keep-mask").returncode
-
-
-def after_a_correction_in_part(folder, ranks):
-    """The job that follows, with other ranks. Of two missed values, the first was removed."""
-    chain, values = Chain(folder), np.ones((32, 2, 4))
-    values[:, 0] = np.nan
-    values[2, 0, [0, 3]] = 7
-    saved([dataset(values, days=range(32))], folder)
-    (folder / "sampling.py").write_text(FAILING_LAST + SMALL_SAMPLES)
-    assert has_stopped(chain.job(5, ranks=2))
-    values[2, 0, 0] = np.nan
-    saved([dataset(values, days=range(32))], folder)
-    return chain.job(6, "--redecompose", ranks=ranks)
-
-
-def test_a_record_that_is_corrected_in_part_is_not_skipped(tmp_path):
-    assert has_stopped(after_a_correction_in_part(tmp_path, 1))
-
-
-def test_a_miss_in_one_output_does_not_hide_one_in_another(tmp_path):
-    """The first rank has no unmasked cell. Only the value that stopped the second is removed."""
-    chain, x = Chain(tmp_path), np.ones((32, 2, 4))
-    x[:, 0] = x[:, 1, 0] = np.nan
-    y = x.copy()
-    x[2, 0, 0] = y[2, 1, 0] = 7
-    second = 'outputs.second = { every = "1d", fields = ["y"] }'
-
-    def job(end, *options, ranks):
-        both = dataset(x, days=range(32)).merge(dataset(y, "y", days=range(32)))
-        saved([both], tmp_path)
-        return chain.job(end, *options, ranks=ranks, grid=second)
-
-    (tmp_path / "sampling.py").write_text(FAILING_IN_TURN + SMALL_SAMPLES)
-    assert has_stopped(job(3, ranks=2))
-    y[2, 1, 0] = np.nan
-    assert has_stopped(later := job(5, "--redecompose", ranks=1))
-    assert '"x" has values' in later.stderr
-
-
-BETWEEN = {"every": "2d", "read": ', every = "1d", between = "linear"'}
-
-
-def test_a_rewind_to_the_start_counts_for_a_first_put_that_is_ahead(tmp_path):
+def test_a_put_that_0_7_0_made_without_them_needs_a_word_in_a_branch_too(tmp_path, remedy):
     chain = Chain(tmp_path)
-    values = np.ones((32, 2, 4))
-    values[np.arange(32) != 2, 0] = np.nan
-    values[2, 0] = 7
-    saved([dataset(values, days=range(-2, 30))], tmp_path)
-    assert has_stopped(chain.job(4, **BETWEEN))
-    chain.rewind(0)
-    done = chain.job(4, **BETWEEN)
-    assert not done.returncode and "read 0 7.0" in done.stdout, done.stderr
+    assert not chain.job(4).returncode
+    chain.write(2)
+    leave_a_note_of_0_7_0(chain, 2)
+    if remedy == "--keep-mask":
+        chain.gridlink("branch", "twig").check_returncode()
+        chain.run = "twig"
+    refused = chain.job(6)
+    assert refused.returncode == 1 and "made that put without them" in refused.stderr
+    if remedy == "rewind":
+        chain.rewind(1)
+        assert has_read(chain.job(6), 2)
+    else:
+        assert has_read(chain.job(6, stand_in=remedy), 5, 1)
+    assert has_read(chain.job(7), 6, 1)
 
 
-@pytest.mark.parametrize("ranks", [1, 2])
-def test_a_rewind_that_keeps_a_put_ahead_does_not_skip_it(tmp_path, ranks):
-    """Of two ranks, the second has made the put of day 2, which belongs to the cut of day 1."""
-    chain = Chain(tmp_path, 2)
-    if ranks == 2:
-        (tmp_path / "sampling.py").write_text(
-            FAILING_LAST.replace("model.5", "model.6") + SMALL_SAMPLES
-        )
-    assert has_stopped(chain.job(6, ranks=ranks, **BETWEEN))
-    chain.rewind(1)
-    if ranks == 2:
-        assert has_stopped(chain.job(6, ranks=ranks, **BETWEEN))
-        chain.rewind(0)
-    done = chain.job(6, ranks=ranks, **BETWEEN)
-    assert not done.returncode and "read 2 7.0" in done.stdout, done.stderr
+class Checks:
+    """Opens a series of 32 days again and again, and counts the records that are checked."""
+
+    def __init__(self, folder, monkeypatch):
+        self.chain, self.run, self.count = Chain(folder), RunFolder(folder / "run"), 0
+        self.run.create(RunManifest(run=parse(run_file('["x"]'))))
+        monkeypatch.setattr(grid, "MOST_LAYERS", 8)
+        monkeypatch.setattr(mask_check, "data_on", self._counted)
+
+    def _counted(self, *arguments):
+        self.count += 1
+        return data_on(*arguments)
+
+    def open(self, last_day):
+        self.count = 0
+        forcing = Forcing([self.chain.path], until=last_day * DAY)
+        return ForcingData(RunHandle(self.run), "files", forcing)
+
+
+def test_a_record_is_checked_again_only_if_its_file_has_changed(tmp_path, monkeypatch):
+    checks = Checks(tmp_path, monkeypatch)
+    for last_day, count in (9, 10), (9, 0), (14, 5):
+        assert checks.open(last_day).grids[""].mask.sum() == 4
+        assert checks.count == count
+    before = checks.chain.path.stat()
+    checks.chain.write(2)
+    os.utime(checks.chain.path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    for count in 15, 1:
+        assert checks.open(14).grids[""].mask.sum() == 5
+        assert checks.count == count
+
+
+def test_a_damaged_memory_only_costs_time(tmp_path, monkeypatch):
+    checks = Checks(tmp_path, monkeypatch)
+    checks.open(9)
+    (memory,) = checks.run.path.glob("files.checked.*")
+    memory.write_bytes(memory.read_bytes()[:-3])
+    checks.open(9)
+    assert checks.count == 10
+
+
+def test_a_file_that_gains_values_during_the_job_is_not_put_without_them(tmp_path, monkeypatch):
+    checks = Checks(tmp_path, monkeypatch)
+    data = checks.open(9)
+    checks.chain.write(2)
+    with pytest.raises(ConfigError, match="has changed since this job checked it"):
+        data.at("out", 2 * DAY)

@@ -196,12 +196,6 @@ runpy.run_module("gridlink", run_name="__main__")
 """
 
 
-SECOND_RANK_IS_LATE = """
-import os, pathlib, time
-log = pathlib.Path(os.environ["GRIDLINK_RUN"], "logs/files.0.log")
-while os.environ["GRIDLINK_RANK"] == "1" and not (log.exists() and "joined" in log.read_text()):
-    time.sleep(0.05)
-"""
 ROLE_IS_UNDONE = """
 from gridlink.apps import stand_in
 def declare(handle, component, real=stand_in._declare):
@@ -211,24 +205,16 @@ stand_in._declare = declare
 """As when the first rank's refused join comes between another's declaration and its exit."""
 
 
-@pytest.mark.parametrize(
-    ("before", "after"),
-    [("", ""), (SECOND_RANK_IS_LATE, ""), ("", ROLE_IS_UNDONE)],
-    ids=["together", "one rank late", "role undone"],
-)
-def test_after_a_rewind_a_mask_widens_for_records_that_its_sample_missed(tmp_path, before, after):
+@pytest.mark.parametrize("before", ["", ROLE_IS_UNDONE], ids=["usual", "role undone"])
+def test_a_mask_widens_for_records_that_its_sample_missed(tmp_path, before):
     values = np.ones((32, 2, 4))
-    values[:, 0], values[2, 0, 0], values[6, 0, 3] = np.nan, 2, 3
+    values[:, 0], values[5, 0, 0], values[6, 0, 3] = np.nan, 2, 3
     paths = saved([dataset(values, days=range(32))], tmp_path)
-    reader = model(tmp_path, 'checkpoint_every = "1d"\n[storage]\nkeep_checkpoints = 20')
+    reader = model(tmp_path, 'checkpoint_every = "1d"')
     (tmp_path / "sampling.py").write_text(before + SMALL_SAMPLES)
     files, program = [*paths, "--until 7d"], f"{sys.executable} sampling.py stand-in"
     whole = job(tmp_path, "whole", files, reader)
-    refused = job(tmp_path, "sampled", files, reader, program)
-    assert refused.returncode == 1 and "records that were sampled" in refused.stderr
-    command = gridlink_command("rewind", "--dir", tmp_path / "sampled", "--to", "0")
-    subprocess.run(command, check=True)
-    (tmp_path / "sampling.py").write_text(after + SMALL_SAMPLES)
-    done = job(tmp_path, "sampled", files, reader, program)
-    assert (whole.returncode, done.returncode) == (0, 0), done.stderr
-    assert reads_in(done.stdout) == reads_in(whole.stdout)
+    first, second = (job(tmp_path, "sampled", each, reader, program) for each in (paths, files))
+    assert (whole.returncode, first.returncode, second.returncode) == (0, 0, 0), second.stderr
+    assert "begins again" in second.stderr
+    assert reads_in(first.stdout + second.stdout) == reads_in(whole.stdout)

@@ -79,9 +79,9 @@ def test_a_further_file_is_not_put_under_the_mask_of_the_first(start_run, tmp_pa
 WITH_CHECKPOINTS = 'command = "gridlink stand-in"\ncheckpoint_every = "3d"'
 
 
-def up_anew(run):
+def up_anew(run, option="--redecompose"):
     run.down()
-    run.start(gridlink_command("up", run.file, "--dir", run.folder.path, "--redecompose")).result()
+    run.start(gridlink_command("up", run.file, "--dir", run.folder.path, option)).result()
 
 
 def spreading_ice(tmp_path):
@@ -104,7 +104,6 @@ def test_a_chain_whose_ice_spreads_reads_what_an_unbroken_run_does(ranks, start_
         [components.model.inputs]
         mean = {{ from = "files.out", every = "2d", reduce = "mean", max_behind = 9 }}
         slope = {{ from = "files.out", method = "conservative2", max_behind = 9 }}
-        late = {{ from = "files.out", method = "bilinear", fill = "nearest", max_behind = 9 }}
     """
     paths = spreading_ice(tmp_path)
 
@@ -115,7 +114,7 @@ def test_a_chain_whose_ice_spreads_reads_what_an_unbroken_run_does(ranks, start_
 
     def reads(run):
         with run.join("model", grid=grid_of(3)) as link:
-            days = {"mean": (2, 4, 6), "slope": range(8), "late": range(8)}
+            days = {"mean": (2, 4, 6), "slope": range(8)}
             frames = (link.get(name, d * DAY, timeout=60) for name in days for d in days[name])
             return [(each["x"].tolist(), each.fraction("x").tolist()) for each in frames]
 
@@ -167,8 +166,29 @@ def test_no_mask_widens_under_reads_that_a_rank_without_sources_has_made(start_r
     assert read() == pytest.approx([2, 2])
 
 
+@pytest.mark.parametrize(
+    "read", ['fill = "nearest"', "fill = 0.0", 'method = "bilinear"', 'method = "nearest"']
+)
+def test_a_mask_that_a_reader_fills_or_interpolates_around_widens_only_if_asked(
+    read, start_run, tmp_path
+):
+    run = start_run(run_file(read=read))
+    job(run, tmp_path, (2, 2), "0").result()
+    with run.join("model", grid=grid_of(4)) as link:
+        link.get("in", 0, timeout=60)
+    for _ in ("in a usual job", "in one that begins with a carryover"):
+        said = refusal(job(run, tmp_path, (2, 0), "1d"))
+        assert "--remask" in said and "--keep-mask" in said
+        assert not (run.dir / "widen").exists()
+        up_anew(run)
+    up_anew(run, "--remask")
+    job(run, tmp_path, (2, 0), "1d").result()
+    with run.join("model", grid=grid_of(4)) as link:
+        assert link.get("in", DAY, timeout=60)["x"][0].tolist() == pytest.approx([2] * 4)
+
+
 def test_no_mask_widens_under_reads_that_are_to_be_made_again(start_run, tmp_path, caplog):
-    run = start_run(run_file(read='fill = "nearest"') + 'checkpoint_every = "2d"')
+    run = start_run(run_file() + 'checkpoint_every = "2d"')
     job(run, tmp_path, (1, 1), "0").result()
     with run.join("model", grid=grid_of(4)) as link:
         first = link.get("in", 0, timeout=60)["x"].tolist()
@@ -195,8 +215,8 @@ def western_counts(run, days):
         return [link.get("in", day * DAY, timeout=60)["x"].count() for day in days]
 
 
-@pytest.mark.parametrize(("read", "rewound"), [("", False), ("fill = 0.0", True)])
-def test_no_mask_widens_until_all_ranks_are_at_one_read(read, rewound, start_run, tmp_path, caplog):
+@pytest.mark.parametrize("rewound", [False, True])
+def test_no_mask_widens_until_all_ranks_are_at_one_read(rewound, start_run, tmp_path, caplog):
     def stand_in(*files):
         return run.start(gridlink_command("stand-in", "files", *files))
 
@@ -207,8 +227,7 @@ def test_no_mask_widens_until_all_ranks_are_at_one_read(read, rewound, start_run
             reads = zip((west, east), days_by_rank, strict=True)
             return [r.get("in", d * DAY, timeout=60)["x"].count() for r, ds in reads for d in ds]
 
-    reader = ", ".join(filter(None, [read, "max_behind = 9"]))
-    text = run_file('["x"]', read=reader, grid=WITH_CHECKPOINTS)
+    text = run_file('["x"]', read="max_behind = 9", grid=WITH_CHECKPOINTS)
     run = start_run("ranks = 2".join(text.rsplit("ranks = 1", 1)))
     (old, new), grid = spreading_ice(tmp_path), grid_of(4)
     stand_in(old).result()
@@ -224,7 +243,7 @@ def test_no_mask_widens_until_all_ranks_are_at_one_read(read, rewound, start_run
     counts([0], [])
     up_anew(run)
     stand_in(old, new).result()
-    assert counts(range(1, 5), [])[-1] == (4 if read else 2)
+    assert counts(range(1, 5), [])[-1] == 2
 
 
 def test_a_mask_widens_though_the_reader_took_its_carryover_a_job_earlier(start_run, tmp_path):

@@ -36,10 +36,37 @@ def as_stored_or_wider(
         found = f"These files have values in {len(new)} cells that the run's earlier jobs masked"
         if why := _obstacle(handle, component, before, name, stored[name], new):
             raise ConfigError(f"{found}, but {why} To go on without those values, add --keep-mask.")
+        refuse_changing_reads(handle, component, name, f"{found}.")
         log.warning("%s. From now on, %s does not mask them.", found, component)
     for name in () if rejoined else wider:
         handle.note_widening(stored[name].digest, data.grids[name])
     return data
+
+
+def refuse_changing_reads(handle: RunHandle, component: str, grid: str, found: str) -> None:
+    """Raises ConfigError if a wider mask would change a reader's values where no source has one.
+
+    A masked cell is filled, or left out of a stencil. An unmasked one that has no value is missing.
+    `found` says which values the mask hides. With `--remask`, the user has accepted the change.
+    """
+    components = {} if handle.may_remask(component) else handle.spec().components
+    for whole in (each for c in components for each in inputs_of(components, c).values()):
+        for part in whole.each_part():
+            if (part.producer, part.output.grid) != (component, grid):
+                continue
+            read = part.input
+            has_fill = any(read.fill_of(name) != "none" for name in read.fields)
+            if has_fill or (isinstance(whole, MergedCoupling) and whole.merge.fill != "none"):
+                change = "fills masked cells, which would instead be missing"
+            elif not all(each.method.startswith("conservative") for each in read.fields.values()):
+                change = "interpolates around masked cells, which would instead count as missing"
+            else:
+                continue
+            raise ConfigError(
+                f"{found} But {whole.key} {change} in the records that have no value there. To "
+                "accept that, start the job with --remask. To go on without those values, give "
+                "the stand-in --keep-mask."
+            ) from None
 
 
 def _obstacle(

@@ -22,6 +22,7 @@ from gridlink.client.getting.read_cursor import ReadCursor
 from gridlink.client.joining.carryover import inherit
 from gridlink.client.joining.mask_gate import open_own_gate
 from gridlink.client.joining.mpi_world import check_world
+from gridlink.client.joining.stand_in_regions import RegionCheck
 from gridlink.client.link import Link
 from gridlink.client.net.discovery import (
     RECORD,
@@ -40,7 +41,7 @@ from gridlink.config.coupling import BetweenCoupling, Coupling, MergedCoupling, 
 from gridlink.config.cuts import ending_at
 from gridlink.config.edits.earlier_fields import for_a_model
 from gridlink.config.edits.history import in_history
-from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec
+from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec, RunSpec
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, StepReleased
 from gridlink.grids.grid import Grid
 from gridlink.grids.mapped import for_run
@@ -67,7 +68,7 @@ _role = ContextVar("role", default="")
 
 
 @contextmanager
-def joining_as(role: Literal["archive", "stand-in"]) -> Iterator[None]:
+def joining_as(role: Literal["archive", "stand-in", "viewer"]) -> Iterator[None]:
     token = _role.set(role)
     try:
         yield
@@ -121,6 +122,7 @@ def join(
 
     def live(grids: Grids) -> Link:
         poller = Poller(folder, manifest.run)
+        regions = _region_check(folder, manifest.run, component, spec)
         link = enter(
             poller,
             locator,
@@ -131,7 +133,10 @@ def join(
             cells,
             halo,
             component_carryover=component_carryover,
+            admit=regions.before_join if regions else None,
         )
+        if regions:
+            link._first_checks = {n: partial(regions.at_first_get, n) for n in link.couplings}
         if rank == 0:
             open_own_gate(folder, component)
         link._gated = frozenset((*spec.outputs, *link.couplings))
@@ -217,9 +222,9 @@ def attach(
     check_world(name, ranks)
     rank = find_rank(name, ranks, rank)
     locator = RunLocator.of_rank(folder, manifest, name, rank)
-    link = enter(
-        Poller(folder, manifest.run), locator, name, spec, rank, grid, cells, None, guest=True
-    )
+    regions = _region_check(folder, manifest.run, name, spec)
+    poller, admit = Poller(folder, manifest.run), regions.before_join if regions else None
+    link = enter(poller, locator, name, spec, rank, grid, cells, None, guest=True, admit=admit)
     patience = max(manifest.run.lost, _START_PATIENCE)
     refuse = partial(refuse_eastward_vectors, folder, manifest.run, name, spec, patience)
     try:
@@ -227,8 +232,22 @@ def attach(
     except GridlinkError:
         link.close()
         raise
-    link._first_checks = dict.fromkeys(link.couplings, refuse)  # A stand-in may be yet to join.
+
+    def check_again(input: str) -> None:
+        """At the first get, since a stand-in may have been yet to join."""
+        refuse()
+        if regions:
+            regions.at_first_get(input)
+
+    link._first_checks = {input: partial(check_again, input) for input in link.couplings}
     return link
+
+
+def _region_check(
+    folder: RunFolder, run: RunSpec, name: str, spec: ComponentSpec
+) -> RegionCheck | None:
+    """None for a stand-in, which throws its reads away, and the viewer, which shows what is put."""
+    return None if _role.get() in ("stand-in", "viewer") else RegionCheck(folder, run, name, spec)
 
 
 def enter(
@@ -242,12 +261,16 @@ def enter(
     halo: Cells,
     guest: bool = False,
     component_carryover: Path | None = None,
+    admit: Callable[[Registration], None] | None = None,
 ) -> Link:
+    """`admit` may refuse the rank's cells, before the brokers hear of them."""
     run = locator.manifest.run
     try:
         with for_run(locator.folder.path):
             searched = searched_grids({**run.components, component: spec}, component)
             registration, grids = _register(spec, grid, cells, halo, rank, searched)
+        if admit:
+            admit(registration)
         make_link: Callable[..., Link] = Link
         if recording := "" if guest else os.environ.get(RECORD):
             from gridlink.client.offline.replay import claim_recording, recorder

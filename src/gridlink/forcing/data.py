@@ -11,9 +11,12 @@ from typing import Any
 import numpy as np
 
 from gridlink.client.grid_check import NoGrid
+from gridlink.client.joining.job_span import job_span
+from gridlink.client.link import Link
 from gridlink.client.net.discovery import find_rank
 from gridlink.client.offline.stored_field import (
     GridCheck,
+    StoredField,
     check_together,
     check_vector,
     stated_component,
@@ -34,6 +37,7 @@ from gridlink.forcing.grid import (
 from gridlink.forcing.input_grids import with_input_grids
 from gridlink.forcing.intervals import adjoining
 from gridlink.forcing.labels import placed
+from gridlink.forcing.mask_check import cells_with_values
 from gridlink.forcing.records import Record, Stamped, Total, refuse_mixed_calendars
 from gridlink.forcing.region import cells_read
 from gridlink.forcing.series import Between, Series, files_with, find_records, is_held, record_units
@@ -49,16 +53,14 @@ from gridlink.plan.registration import scalar_grid
 from gridlink.run_handle import RunHandle
 from gridlink.upgrade.grids import UNCHECKED
 from gridlink.util.wording import suggestion
+from gridlink.wire.folder import RunFolder
+from gridlink.wire.regions import RegionNote, regions_of, write_note
+from gridlink.wire.upgrade.missed_values import skipped_puts
 
 Files = Mapping[str, Sequence[Path]]
 """By variable."""
 Narrow = Callable[[str, Floats, Floats], Ints | None]
 """From a rectilinear grid's name and edges to the only cells that need be put, or None."""
-_REMEDIES = (
-    "To go on without those values, add --keep-mask. To have them, go back before this put with "
-    "`gridlink rewind`: later jobs then read every record for the mask. Or begin a new run, and "
-    "name the grid in its run file with mask = false."
-)
 
 
 @dataclass(frozen=True)
@@ -89,7 +91,8 @@ class ForcingData:
     Join with its `grids` and `cells`. With `narrow`, they hold only the region that the run reads,
     if that is a small part of a large grid; `narrowed` then says so. With `begun`, the run's
     `stored_cells`, they keep the region and the mask that earlier files gave them. Values under
-    that mask are refused, unless it may `widen`.
+    that mask are refused, unless it may `widen`. No record that this job puts has a value under the
+    mask that it ends up with, unless the user has asked to keep the mask.
     """
 
     def __init__(
@@ -101,6 +104,25 @@ class ForcingData:
         begun: Mapping[str, Cells] = {},
         widen: bool = False,
     ) -> None:
+        self._handle, self._component = handle, component
+        self._masked: dict[str, Bools] = {}
+        """By grid whose mask follows the data, which of this rank's cells are masked."""
+        self._open(forcing, narrow, begun, widen, {})
+        if forcing.keep_mask and self._masked and handle.has_joined(component):
+            self._masked = {}
+        if found := self._find_masked_values(is_stored=bool(begun)):
+            self._open(forcing, narrow, begun, widen, found)
+
+    def _open(
+        self,
+        forcing: Forcing,
+        narrow: bool,
+        begun: Mapping[str, Cells],
+        widen: bool,
+        found_cells: Mapping[str, Ints],
+    ) -> None:
+        """`found_cells` have values, though the sample for their grid's mask shows none."""
+        handle, component = self._handle, self._component
         run = handle.spec()
         spec = _producer(run, component)
         variables = _variables(spec, component, forcing)
@@ -112,12 +134,11 @@ class ForcingData:
         narrow = narrow and not handle.has_unchecked_grids
         region: Narrow = partial(cells_read, handle, component) if narrow else lambda *_: None
 
-        is_thorough = handle.has_rewound_missed_values(component)
-
         def masking(grid: str) -> Masking:
+            found = found_cells[grid].tolist() if grid in found_cells else ()
             if forcing.keep_mask:
-                return Masking(begun.get(grid), "drop")
-            return Masking(begun.get(grid), "unmask" if widen else "refuse", is_thorough)
+                return Masking(begun.get(grid), "drop", found)
+            return Masking(begun.get(grid), "unmask" if widen else "refuse", found)
 
         def is_component(key: str, name: str) -> bool:
             variable = forcing.variable(name)
@@ -200,7 +221,7 @@ class ForcingData:
                 refuse_other_years(run, found[0].calendar, origin, last)
             else:
                 refuse_drift(run, forcing.cycle, found[0].time - origin, last)
-        sampled = set() if forcing.keep_mask else by_data - earlier
+        sampled = set() if forcing.keep_mask and begun else by_data - earlier
         masked = {name: ~grids[name].mask.ravel()[cells[name]] for name in sampled}
         self.rank, self.grids, self.cells, self.narrowed = rank, grids, cells, bool(regions)
         self.eastward = {
@@ -212,7 +233,7 @@ class ForcingData:
         self.last = last
         """The last time for which there is a put."""
         self._outputs, self._series, self._masked = spec.outputs, series, masked
-        self._run = run
+        self._run, self._regions = run, regions
 
     def require_from(self, output: str, first: int) -> None:
         """Raises ConfigError unless the files have all of the output's puts from that time on."""
@@ -229,27 +250,54 @@ class ForcingData:
             zeros.before_put(t)
         fields = {name: one.at(t) for name, one in self._series[output].items()}
         if (grid := self._outputs[output].grid) in self._masked:
-            _refuse_unforeseen(fields, self._masked[grid], self.cells[grid], t)
+            _refuse_changed(fields, self._masked[grid], t)
         return fields
 
-    def has(self, output: str, cell: int) -> bool:
-        """Whether that cell of the output is this rank's."""
-        return output in self._outputs and cell in self.cells[self._outputs[output].grid]
+    def refuse_skipped_puts(self, link: Link, keep_mask: bool) -> None:
+        """Raises ConfigError if an earlier release left a put without its values under the mask."""
+        own = {key: (link.next_time(key), self.cells[o.grid]) for key, o in self._outputs.items()}
+        skipped = skipped_puts(link.folder.path, link.component, link.rewinds, self._outputs, own)
+        if skipped and not keep_mask:
+            raise ConfigError(
+                f"at {time_label(self._run, min(skipped.values()))}, an earlier job stopped at "
+                "values in masked cells, and the other ranks made that put without them. To have "
+                "them, go back before it with `gridlink rewind`. To go on without them, give this "
+                "job --keep-mask."
+            )
+        for note in skipped:
+            note.unlink(missing_ok=True)
 
-    def refuse_skipping(self, output: str, t: int, cell: int) -> None:
-        """Of a put that counts as made without that cell, unless the files show it has no value."""
-        series, cells = self._series[output], self.cells[self._outputs[output].grid]
-        for one in series.values():
-            if one.span and not one.span[0] <= t <= one.span[1]:
-                raise ConfigError(
-                    f"at t={t}, an earlier job stopped at values in cells that were taken for "
-                    "masked, being missing in all the records that were sampled. These files of "
-                    f'"{one.variable}" do not cover that time, so if you have corrected its '
-                    f"record, give that file too. {_REMEDIES}"
-                )
-        fields = {name: one.at(t) for name, one in series.items()}
-        masked = self._masked.get(self._outputs[output].grid, False)
-        _refuse_unforeseen(fields, (cells == cell) | masked, cells, t)
+    def note_regions(self) -> None:
+        """Tells readers which region of each grid is put, if not all of it is."""
+        held = {n: self.grids[n].cells(cells) for n, cells in self._regions.items()}
+        note = RegionNote(self._run.components[self._component].command, regions_of(held))
+        write_note(self._handle.path, self._component, note)
+
+    def _find_masked_values(self, is_stored: bool) -> dict[str, Ints]:
+        """By grid, the masked cells in which the records of this job's puts have values."""
+        masked = {}
+        for name in self._masked:
+            mask = self.grids[name].mask
+            put = self._regions.get(name, slice(None))  # No value outside the region is put.
+            masked[name] = np.zeros(mask.shape, bool)
+            masked[name].reshape(-1)[put] = ~mask.reshape(-1)[put]
+        if not (masked := {name: each for name, each in masked.items() if each.any()}):
+            return {}
+        first, end = job_span(RunFolder(self._handle.path), self._component)
+        found = {}
+        for name, cells in masked.items():
+            used, given = [], set[StoredField]()
+            for key, output in self._outputs.items():
+                last = min(self.last, output.boundary(end) - 1) if end else self.last
+                times = max(first, output.first), _last_put(self._run, output, last)
+                for one in self._series[key].values() if output.grid == name else ():
+                    used += one.used_between(*times)
+                    given.update(record.field for record in one.records)
+            # A later job may try both the files' own mask and the run's, so each has a memory.
+            kind = "stored" if is_stored else "sampled"
+            memory = self._handle.path / f"{self._component}.checked.{name or 'main'}.{kind}"
+            found[name] = cells_with_values(used, cells, memory, given)
+        return {name: cells for name, cells in found.items() if len(cells)}
 
 
 def refuse_missing_words(run: RunSpec, component: str, forcing: Forcing) -> None:
@@ -324,9 +372,13 @@ def _grids(
         if name == SCALARS:
             grids[name] = scalar_grid()
             continue
-        grids[name], cells = grid_for(
-            spec.grids.get(name), found_on, partial(narrow, name), masking(name)
-        )
+        try:
+            grids[name], cells = grid_for(
+                spec.grids.get(name), found_on, partial(narrow, name), masking(name)
+            )
+        except HiddenValues as error:
+            error.grid = name
+            raise
         if cells is not None:
             regions[name] = cells
         if is_masked_by_data(spec.grids.get(name), found_on):
@@ -443,13 +495,11 @@ def _refuse_uncovered(run: RunSpec, one: Series, output: OutputSpec, first: int,
         )
 
 
-def _refuse_unforeseen(fields: Mapping[str, Any], masked: Bools, cells: Ints, t: int) -> None:
-    """The mask of a long series comes from only some of its records."""
+def _refuse_changed(fields: Mapping[str, Any], masked: Bools, t: int) -> None:
+    """A file that is rewritten during the job may gain values under the mask."""
     for name, values in fields.items():
-        if (hidden := masked & ~values.mask).any():
-            error = HiddenValues(
-                f'at t={t}, "{name}" has values in cells that were taken for masked, being missing '
-                f"in all the records that were sampled. {_REMEDIES}"
+        if (masked & ~values.mask).any():
+            raise ConfigError(
+                f'at t={t}, "{name}" has values in masked cells, so its file has changed since '
+                "this job checked it. Start again, to read it as it is now."
             )
-            error.cell = int(cells[np.nonzero(hidden)[-1][0]])
-            raise error

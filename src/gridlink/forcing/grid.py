@@ -1,7 +1,6 @@
 """The grid that a stand-in joins with: its mask and the axes of its vectors follow the files."""
 
 import math
-import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -60,8 +59,8 @@ class Masking:
     """The run's."""
     hidden: Literal["refuse", "drop", "unmask"] = "refuse"
     """What becomes of the files' values in the cells that it masks."""
-    is_thorough: bool = False
-    """Whether to read every record, however many there are."""
+    found: Sequence[int] = ()
+    """Cells that are known to have values, whatever the sample of the records shows."""
 
 
 def grid_for(
@@ -115,7 +114,7 @@ def _read(
             file, options, outline = stack.enter_context(open_outline(path, given))
         cells = narrow(*outline.edges) if outline.edges and outline.corners is None else None
         if begun is not None and tuple(begun.shape) != outline.shape:
-            begun, masking = None, Masking(is_thorough=masking.is_thorough)
+            begun, masking = None, Masking(found=masking.found)
         if begun is not None and len(begun) < outline.size:
             cells = begun.index
         if source is None or by_data:
@@ -137,8 +136,8 @@ def _read(
 class HiddenValues(ConfigError):
     """The files have values in cells that the run has masked."""
 
-    cell: int | None = None
-    """One of those cells, if a put has found them."""
+    grid: str = ""
+    """The name of their grid."""
 
 
 def _mask(
@@ -158,6 +157,8 @@ def _mask(
         present = _ever_present(variables, outline.shape, cells, masking)
     if not is_sampled and present is not None and outline.mask is not None:
         present |= outline.mask.ravel()
+    if present is not None:
+        present[list(masking.found)] = True
     if begun is None:
         return present
     hidden = begun.index[~begun.mask]
@@ -166,8 +167,7 @@ def _mask(
         raise HiddenValues(
             f"These files have values of {listing(each.name for each in variables)} in "
             f"{len(hidden)} cells that the run's earlier jobs found missing, and masked: "
-            f"{np.array2string(hidden, threshold=6)}. To unmask them, stop the run, and start it "
-            "again with `gridlink up` or `run`. To go on without those values, add --keep-mask."
+            f"{np.array2string(hidden, threshold=6)}."
         )
     kept[hidden] = True
     return kept
@@ -182,8 +182,7 @@ def _ever_present(
     those of the others, and then a first job masks no cell.
     """
     size = math.prod(shape) if cells is None else len(cells)
-    sample = max(min(MOST_LAYERS, MOST_VALUES // size) // len(variables), 8)
-    most = sys.maxsize if masking.is_thorough else sample
+    most = max(min(MOST_LAYERS, MOST_VALUES // size) // len(variables), 8)
     present, is_first = np.zeros(size, bool), masking.begun is None
     for variable in variables:
         paths = evenly(variable.paths, most)

@@ -9,16 +9,12 @@ import time
 import numpy as np
 
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.quantities import neighbourhood
 from gridlink.config.spec import RunSpec
 from gridlink.grids import cover, edges
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.run_handle import RunHandle
+from gridlink.wire.regions import LARGE, MARGIN, needs_whole_grid
 
-LARGE = 1 << 20
-"""A grid of fewer cells is put whole."""
-_MARGIN = 4
-"""In source cells: more than any method's stencil."""
 _PATIENCE = 30.0
 
 
@@ -33,7 +29,7 @@ def cells_read(
     if bins is None or not bins.any():
         return None
     (west, east), (south, north) = edges.intervals(lon), edges.intervals(lat)
-    across, up = _MARGIN * (east - west).max(), _MARGIN * (north - south).max()
+    across, up = MARGIN * (east - west).max(), MARGIN * (north - south).max()
     columns = np.broadcast_arrays(west - across, east + across, -90.0, 90.0)
     rows = np.broadcast_arrays(0.0, 360.0, south - up, north + up)
     i, j = (np.flatnonzero(cover.touching(np.stack(b, axis=1), bins)) for b in (columns, rows))
@@ -59,11 +55,7 @@ def _is_local(run: RunSpec, coupling: Coupling) -> bool:
     """Whether it needs only the sources near its cells, and will join without waiting for ours."""
     read, consumer = coupling.input, run.components[coupling.consumer]
     return not (
-        read.weights
-        or read.budget
-        or read.fills_nearest
-        or read.strays != "drop"
-        or any(f.method == "nearest" or neighbourhood(f.method) for f in read.fields.values())
+        needs_whole_grid(read)
         or coupling.consumer == coupling.producer
         or (re.search(r"gridlink (archive|view)", consumer.command) and not consumer.grids)
     )

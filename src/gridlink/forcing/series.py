@@ -180,6 +180,14 @@ class Series:
         """The numbers of the one or two records that give the value."""
         return self._around(t)[0]
 
+    def used_between(self, first: int, last: int) -> list[Record]:
+        """The records from the first that these times use to the last. Of a cycle, all."""
+        if first > last:
+            return []
+        if self._cycle:
+            return self.records
+        return self.records[self.used_at(first)[0] : self.used_at(last)[-1] + 1]
+
     def _around(self, t: int) -> tuple[list[int], float]:
         """With the share of the second record."""
         t += self._origin

@@ -20,8 +20,8 @@ from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
 from gridlink.launch.ownership import require_own
 from gridlink.launch.upgrade.folder import convert
 from gridlink.util.durable import sync_folder, write_whole
-from gridlink.wire import widening
 from gridlink.wire.folder import FORMAT, WITH_CHANGEOVERS, RunFolder
+from gridlink.wire.upgrade import missed_values
 
 _WITHOUT_PROCESS = ("absent", "closed", "lost")
 
@@ -121,7 +121,7 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
                 accept_old_grids(draft)
             for note in parent.path.glob("*.origin"):  # A stand-in's time 0.
                 write_whole(draft.path / note.name, note.read_bytes(), 0o666)
-            widening.copy_misses(parent.path, draft.path)
+            missed_values.copy_notes(parent.path, draft.path)
             draft.stopped_file.touch()
             draft.path.rename(place)
             sync_folder(place.parent)

@@ -106,7 +106,7 @@ class _Reader:
         if guest:
             consumer, grids = _with_grids_named_by_content(consumer, grids)
         edition = self._site.present(consumer, grids)
-        with consumer.joined(grids, leave_on=BaseException) as link:
+        with consumer.handle.as_viewer(), consumer.joined(grids, leave_on=BaseException) as link:
             edition.follow(link.rewinds)
             self.joined, self._site.halt = True, None
             for read in consumer.reads(link, grids):
