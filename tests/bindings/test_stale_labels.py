@@ -241,3 +241,26 @@ def test_check_refuses_a_wrong_option(files, words, tmp_path):
     done = check(files, tmp_path, words)
     assert done.returncode == 1 and "components.air.command" in done.stderr
     assert "Traceback" not in done.stderr
+
+
+def test_check_accepts_land_cells_whose_corners_are_faulty(tmp_path):
+    lon = np.array([[0.0, 10, 10, 0], [10, 20, 20, 10], [20, 30, 20, 30]])
+    lat = np.array([[0.0, 0, 10, 10]] * 3)
+    xr.Dataset(
+        {
+            "x": ("cell", [280, 281, np.nan]),
+            "lon_v": (("cell", "v"), lon),
+            "lat_v": (("cell", "v"), lat),
+        },
+        {
+            "lon": ("cell", lon.mean(1), {"units": "degrees_east", "bounds": "lon_v"}),
+            "lat": ("cell", lat.mean(1), {"units": "degrees_north", "bounds": "lat_v"}),
+        },
+    ).to_netcdf(tmp_path / "sea.nc")
+    (file := tmp_path / "run.toml").write_text(
+        run_file(grid='command = "gridlink stand-in files sea.nc"')
+    )
+    done = subprocess.run(
+        gridlink_command("check", file), capture_output=True, text=True, check=False
+    )
+    assert not done.returncode and "show what each record is" in done.stdout, done.stderr

@@ -303,19 +303,15 @@ class ForcingData:
 def refuse_missing_words(run: RunSpec, component: str, forcing: Forcing) -> None:
     """Raises `MissingWords` unless the files and options show what every record is.
 
-    It needs no run, and reads no values. Other faults of the files raise `ConfigError`.
+    It needs no run's folder. Other faults of the files raise `ConfigError`.
     """
     spec = _producer(run, component)
     files = files_with(_variables(spec, component, forcing), forcing.files)
     series: list[list[Record]] = []
+    no_vectors = dict.fromkeys(spec.outputs, ())
+    grids, _, _ = _grids(spec, forcing, files, no_vectors, lambda *_: None, lambda _: Masking())
     for output in spec.outputs.values():
-        source, first = spec.grids.get(output.grid), forcing.variable(next(iter(output.fields)))
-        if output.grid == SCALARS:
-            check: GridCheck = NoGrid(scalar_grid())
-        elif source:
-            check = GridCheck(Grid.from_file(source.file, **{**source.options, "mask": False}))
-        else:
-            check = GridCheck(Grid.from_file(files[first][0], variable=first, mask=False))
+        check = (NoGrid if output.grid == SCALARS else GridCheck)(grids[output.grid])
         series += _records(run, output, (), forcing, files, check).values()
     _placed(series, forcing, record_units(run, forcing.cycle))
 

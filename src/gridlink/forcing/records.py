@@ -90,7 +90,7 @@ def records_of(field: StoredField, axis: TimeAxis) -> list[Record]:
     if (wrong := (times < ends[:, 0]) | (times > ends[:, 1])).any():
         raise ConfigError(
             f"{field.path}: the time of record {wrong.argmax()} is outside its bounds. If one of "
-            "them was shifted, shift the other too."
+            "them was shifted, shift the other too. If xarray has averaged the bounds, drop them."
         )
     rows = np.column_stack([times, ends, axis.stamps]).tolist()
     labels = axis.method, axis.calendar, axis.is_doubtful, axis.within_days, axis.is_unlabelled
