@@ -182,3 +182,13 @@ def test_next_time_does_not_spoil_a_merge_s_replay_whose_first_get_has_begun(sto
         air.get("all", 0)
     assert (first.cursor.next, air.next_time("all")) == (10, 0)
     check(air.get("all", 0), 0)
+
+
+def test_a_later_life_cannot_pass_over_the_rest_of_the_initial_file(early):
+    run, air = early
+    air.get("ocean", 0), air.close()
+    air = run.link("air")
+    assert air.next_time("ocean") == 10
+    with pytest.raises(gridlink.UsageError, match="would skip the read at t=10"):
+        air.get("ocean", 20)
+    assert [air.get("ocean", t)["x"][0, 0] for t in (10, 20)] == [250, 0]

@@ -309,9 +309,11 @@ def enter(
             address = poller.listen(session.bootstrap.local_host(), name, sender.receive)
         join = m.Join(socket.gethostname(), os.getpid(), address, rank_carryover is not None)
         join.restart_time, join.has_left = session.restart_time, session.left_at is not None
+        join.launch = session.vouching.launch
         with signals.held:
             call = session.submit(join, m.Joined, rank_carryover or registered)
             joined = session.wait(call, patience=patience)
+            session.vouching.begin(joined, bool(spec.checkpoint_every))
             if session.is_detached and spec.may_lose_ranks and session.left_at is None:
                 take_no_more(session)  # Its first get may end it, with no close.
         begins = _await_start(session, patience) if guest else None

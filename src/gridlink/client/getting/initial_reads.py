@@ -32,6 +32,17 @@ class InitialReads:
         start = max(self._session.restart_time, self._cursor.early, coupling.initial_reads.start)
         return next((time for time in self.times if time >= start), coupling.first)
 
+    def check_first_get(self, time: int) -> None:
+        """Raise if a life's first get would pass over one of these reads.
+
+        A model may do without them, but not once it has begun them, unless it has checkpoints.
+        """
+        cursor, coupling = self._cursor, self._coupling
+        if coupling.checkpoint_every or not 0 < cursor.offered <= coupling.first:
+            return
+        if (unread := self.next_time()) < min(time, coupling.first):
+            raise cursor.would_skip(unread)
+
     def fetch(self, time: int, began: float, timeout: float | None) -> Frame:
         self._cursor.check_next(time)
         if (kept := max(each.oldest_kept for each in self.cursors)) > self._coupling.first:

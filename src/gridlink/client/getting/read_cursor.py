@@ -153,8 +153,18 @@ class ReadCursor:
         if time > self._reach and not (
             self._may_have_gaps and time <= self._oldest(deadline, session.poll(self._name, time))
         ):
-            raise UsageError(f"it would skip the read at t={self._unread}, which is not made yet.")
+            raise self.would_skip(self._unread)
         self.tell_receipt()
+
+    def would_skip(self, unread: int) -> UsageError:
+        """The error for a first get that is past this read."""
+        text = f"it would skip the read at t={unread}, which is not"
+        if unread >= self.offered:
+            return UsageError(f"{text} made yet.")
+        return UsageError(
+            f"{text} known to have been made. Begin at link.next_time(input). Drop a frame that "
+            "has `repeated` set only if your own record shows that you have it."
+        )
 
     def _oldest(self, deadline: float, poll: Poll | None = None) -> int:
         call = self._session.submit(m.GetOldestRead(self._name), m.OldestRead)
