@@ -75,3 +75,5 @@ link.get("in", t, out={"x": np.ma.array(state[1:-1], mask=...)})  # land, or mis
 ```
 
 A get can set that mask, leave it, or refuse. The first is wrong for one program, the second for the other, and the third stops the right one.
+
+**Replaced** by [one rule for masks](../masks-in-out.md), which ends what was open here. Its tests are in tests/runs/test_masks_in_out.py.

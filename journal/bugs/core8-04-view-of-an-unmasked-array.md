@@ -31,3 +31,5 @@ passed. But on real brokers two right programs went wrong in silence, and one be
 | Gets into a slice of a new array at each step | 1 ms of CPU a step | 15 ms, in a process that has loaded xarray |
 
 The first follows from any way of giving `big` a mask, since numpy shares that with `-big`.
+
+**Replaced** by [one rule for masks](../masks-in-out.md), which ends what was open here. Its tests are in tests/runs/test_masks_in_out.py.

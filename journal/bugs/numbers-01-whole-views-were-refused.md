@@ -29,3 +29,5 @@ The test that expected an early view to be refused now keeps a view of the mask 
 | Their two maps, and eleven of the files as forcing | None |
 
 **Since 0.6.0.** The search for views [is gone](../handlers-at-waits.md). Such a get is refused again, and its message says to give `sst[...]`.
+
+**Replaced** by [one rule for masks](../masks-in-out.md), which ends what was open here. Its tests are in tests/runs/test_masks_in_out.py.

@@ -30,3 +30,5 @@ Test: `test_monthly_records_may_be_selected_from_either_side`.
 **No fix is possible** for a date that never moves. A state that began as `file.isel(time=0)`, and a constant such as ERA5's
 orography, keep their date for good. The second's puts are byte for byte those of a model that forgot to advance its record.
 Both expected failures are in tests/known_issues/test_values.py.
+
+**The first stale put is now refused** where all earlier puts had their own dates: see [the rule](../masks-in-out.md#a-date-that-lags).

@@ -26,3 +26,5 @@ Counting the mask's references does tell them from `big[1:-1]`, but not from rig
 
 **Open.** 0.6.0 stopped listing what is left, as being numpy's behaviour. It is listed again, with an expected failure in tests/known_issues/test_values.py.
 A refusal was then built, and undone: see `clients1/13`.
+
+**Replaced** by [one rule for masks](../masks-in-out.md), which ends what was open here. Its tests are in tests/runs/test_masks_in_out.py.

@@ -31,6 +31,10 @@ def run_of(start_run, fields, ranks=1):
     """)
 
 
+def as_pair(array):
+    return array.data, array.mask
+
+
 def curvilinear():
     lon, lat = np.meshgrid(np.linspace(0, 100, 11), np.linspace(-40, 40, 5))
     corners = [np.stack([c[:-1, :-1], c[:-1, 1:], c[1:, 1:], c[1:, :-1]], -1) for c in (lon, lat)]
@@ -122,7 +126,7 @@ def test_masks_survive_in_lazy_and_nested_fields(start_run):
 
 
 def test_a_date_that_has_moved_may_not_stay_behind(start_run):
-    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 04"):
+    with pytest.raises(UsageError, match=r"dated 2030-01-01 02.* put is at 2030-01-01 03"):
         put_dated(start_run, "2030-01-01", [0, 1, 2, 2, 2, 2, 2])
 
 
@@ -188,7 +192,7 @@ def test_a_get_fills_only_arrays_that_can_hold_their_fields(start_run):
             with pytest.raises(UsageError, match=message):
                 b.get("in", 0, out=out)
         both.harden_mask()
-        b.get("in", 0, out={"t": both[1:, :, 0], "u": both[:0:-1, :, 1]})
+        b.get("in", 0, out={"t": as_pair(both[1:, :, 0]), "u": as_pair(both[:0:-1, :, 1])})
     assert not land.any() and both.mask[0].all()
     assert both[1:, :, 0].round(9).tolist() == TRUTH.tolist()
     assert both[:0:-1, :, 1].round(9).tolist() == np.ma.masked_less(TRUTH, 7).tolist()
@@ -213,7 +217,7 @@ def test_a_get_leaves_an_earlier_array_that_shares_its_mask_alone(start_run, par
         assert not one.mask.any()
         other = other.copy()
         for t, least in (2, 7), (3, 9):
-            b.get("in", t, out={"t": other[part]})
+            b.get("in", t, out={"t": other if part == np.s_[:] else as_pair(other[part])})
             assert other[part].mask.tolist() == (least > TRUTH).tolist()
 
 
@@ -254,7 +258,7 @@ def test_values_in_foreign_memory_change_a_lent_mask_only_if_asked_to(start_run,
         with pytest.raises(UsageError, match=r"shares its mask.*copy"):
             b.get("in", 0, out={"t": sst})
         assert not land.any()
-        b.get("in", 0, out={"t": sst[...]})
+        b.get("in", 0, out={"t": as_pair(sst)})
     assert land.sum() == sst.mask.sum() == 7
 
 
@@ -263,7 +267,7 @@ def test_a_get_fills_values_and_a_mask_that_are_both_in_files(start_run, tmp_pat
     run = run_of(start_run, '["t"]')
     with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
         a.put("out", 0, {"t": np.ma.masked_less(TRUTH, 7)})
-        b.get("in", 0, out={"t": np.ma.array(values, mask=mask)})
+        b.get("in", 0, out={"t": (values, mask)})
     assert values[~mask].tolist() == TRUTH[TRUTH >= 7].tolist()
 
 
@@ -287,13 +291,16 @@ def test_a_view_of_an_array_with_its_own_mask_follows_later_gets(start_run, made
     "values", [np.zeros, np.ma.zeros, lambda size: np.ma.zeros(size).copy(), np.ma.masked_all]
 )
 @pytest.mark.parametrize("part", [np.s_[:], np.s_[10:-10]], ids=["whole", "inner"])
-def test_a_reshaped_view_sets_the_mask_of_its_array(start_run, values, part):
+def test_a_reshaped_view_sets_the_mask_of_its_array_if_asked_to(start_run, values, part):
     size, run = 40 if part == np.s_[:] else 60, run_of(start_run, '["t"]')
     flat = np.ma.array(values(size), mask=np.zeros(size, bool))
     view = (flat if size == 40 else flat[part]).reshape(TRUTH.shape)
     with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
         a.put("out", 0, {"t": np.ma.masked_less(TRUTH, 7)})
-        b.get("in", 0, out={"t": view})
+        with pytest.raises(UsageError, match="shares its mask"):
+            b.get("in", 0, out={"t": view})
+        assert flat.mask.all() or not flat.mask.any()
+        b.get("in", 0, out={"t": as_pair(view)})
     assert flat[part].mask.sum() == 7
 
 
@@ -305,9 +312,9 @@ def test_a_kept_frame_keeps_its_mask_and_a_kept_mask_follows_if_asked_to(start_r
             a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
         kept = b.get("in", 0)["t"]
         for array in -kept, sst:
-            with pytest.raises(UsageError, match=r"shares its mask.*array\[\.\.\.\]"):
+            with pytest.raises(UsageError, match=r"shares its mask.*\(array.data, array.mask\)"):
                 b.get("in", 1, out={"t": array})
-        b.get("in", 1, out={"t": sst[...]})
+        b.get("in", 1, out={"t": as_pair(sst)})
     assert (kept.mask.sum(), south.sum()) == (3, 7)
 
 
@@ -323,7 +330,7 @@ def test_a_mask_that_views_share_is_set_if_asked_to(start_run, values):
             south = sst[0]
             for t, least in enumerate([3, 7], 2 * k):
                 a.put("out", t, {"t": np.ma.masked_less(TRUTH, least)})
-                b.get("in", t, out={"t": view(sst)[...]})
+                b.get("in", t, out={"t": as_pair(view(sst))})
                 assert sst.mask.sum() == south.mask.sum() == least
 
 
@@ -347,7 +354,7 @@ def test_views_do_not_hide_another_array_that_shares_their_mask(start_run, shari
             b.get("in", 0, out={"t": sst.squeeze()})
         assert not sst.mask.any()
         kept = kept[0]
-        b.get("in", 0, out={"t": sst[...]})
+        b.get("in", 0, out={"t": as_pair(sst)})
     assert kept.mask.sum() == 7
 
 

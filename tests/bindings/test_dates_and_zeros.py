@@ -52,16 +52,14 @@ def test_a_put_of_another_times_record_is_refused(start_run, first, hours):
 @pytest.mark.parametrize(
     ("records", "overdue"),
     [
-        ([0, 1, 2, 3], range(5, 9)),
-        ([0, 1, 2, 3, 6], [5]),
+        ([0, 1, 2, 3], range(4, 9)),
+        ([0, 1, 2, 3, 6], [4, 5]),
         ([0, 2, 4, 12], [7, 8]),
-        ([0, 1, 2, 4, 5, 6, 7, 8], []),
+        ([0, 1, 2, 4, 5, 6, 7, 8], [3]),
     ],
     ids=["the file ends", "a forecast", "four times as sparse", "one is missing"],
 )
-def test_a_record_that_is_over_a_spacing_old_is_put_only_without_its_date(
-    start_run, records, overdue
-):
+def test_a_record_that_is_overdue_is_put_only_without_its_date(start_run, records, overdue):
     run, refused = start_run(run_file(every="1h", read="max_behind = 99")), []
     with run.join("files", grid=grid_of(4)) as link:
         for hour in range(9):
@@ -75,6 +73,34 @@ def test_a_record_that_is_over_a_spacing_old_is_put_only_without_its_date(
                 link.put("out", hour * HOUR, record.drop_vars("time"))
                 refused.append(hour)
     assert refused == list(overdue)
+
+
+def put_daily(link, day, date):
+    record = dataset(np.ones((2, 4))).assign_coords(time=np.datetime64(date, "ns"))
+    link.put("out", day * DAY, record)
+
+
+def test_the_first_put_past_the_end_of_a_file_is_refused_and_may_be_made_again(start_run):
+    with start_run(run_file(read="max_behind = 9")).join("files", grid=grid_of(4)) as link:
+        for day in 0, 1, 2:
+            put_daily(link, day, f"2030-01-0{day + 1}")
+        for _ in range(2):
+            with pytest.raises(UsageError, match=r"dated 2030-01-03.* put is at 2030-01-04"):
+                put_daily(link, 3, "2030-01-03")
+        put_daily(link, 3, "2030-01-04")
+        assert link.next_time("out") == 4 * DAY
+
+
+@pytest.mark.parametrize(
+    "days",
+    [[0, 0, 0, 0, 0], [0, 0, 2, 2, 4], [0, 1, 3, 3, 3], [*range(365), 0, 1, 2]],
+    ids=["a constant", "held", "the nearest", "the first year as a climatology"],
+)
+def test_a_date_may_lag_where_that_shows_no_end_of_a_file(start_run, days):
+    with start_run(run_file(read="max_behind = 999")).join("files", grid=grid_of(4)) as link:
+        for day, dated in enumerate(days):
+            put_daily(link, day, np.datetime64("2030-01-01") + dated)
+        assert link.next_time("out") == len(days) * DAY
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,6 @@
 """Open bugs of arrays, grids and forcing."""
 
 import numpy as np
-import pytest
 import xarray
 
 from gridlink import Grid, GridlinkError, UsageError
@@ -17,43 +16,11 @@ from tests.runs.test_values_of_methods import reduced_corners
 GRID = grid_of(4)
 
 
-def get_into(start_run, view):
-    """Of a field whose first cell is missing. Returns whether it is refused."""
-    run = run_of(start_run, '["t"]')
-    with run.join("a", grid=GRID) as a, run.join("b", grid=GRID) as b:
-        a.put("out", 0, {"t": np.ma.masked_equal(1.0 * GRID.index, 0)})
-        try:
-            b.get("in", 0, out={"t": view})
-        except UsageError:
-            return True
-    return False
-
-
-@open_bug("clients1/13")
-def test_a_get_into_a_slice_leaves_the_array_that_lent_its_mask_alone(start_run):
-    other = np.ma.array(np.zeros((2, 4)), mask=False)
-    view = np.ma.array(np.zeros((4, 6))[1:-1, 1:-1], mask=other.mask)
-    promised(get_into(start_run, view) or not other.mask.any(), other.mask)
-
-
-@open_bug("values7/01")
-def test_a_get_into_a_transposed_array_leaves_the_land_alone(start_run):
-    view = np.ma.array(np.zeros((4, 2)), mask=(land := np.zeros((4, 2), bool))).T
-    promised(get_into(start_run, view) or not land.any(), land)
-
-
-@open_bug("core8/04")
-def test_a_get_into_a_view_masks_a_parent_that_had_no_mask(start_run):
-    big = np.ma.zeros((4, 4))
-    promised(get_into(start_run, big[1:-1]) or big.count() == 15, big)
-
-
-@pytest.mark.parametrize("days", [[0, 1, 2, 2], [0, 0, 0, 0]], ids=["past the end", "never moves"])
 @open_bug("values5/06")
-def test_a_stale_xarray_record_is_refused(start_run, days):
+def test_a_record_whose_date_never_moves_is_refused(start_run):
     with start_run(run_file(read="max_behind = 9")).join("files", grid=GRID) as link:
-        for n, day in enumerate(days):
-            date = np.datetime64("2030-01-01", "ns") + np.timedelta64(day, "D")
+        for n in range(4):
+            date = np.datetime64("2030-01-01", "ns")
             record = dataset(np.ones((2, 4))).assign_coords(time=date)
             found = outcome(link.put, "out", n * DAY, record)
     promised(isinstance(found, UsageError), found)

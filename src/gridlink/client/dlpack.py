@@ -39,15 +39,12 @@ def viewed(array: Any, what: str) -> Any:
     return view
 
 
-def viewed_out(out: Any) -> Any:
+def viewed_out(array: Any, what: str) -> Any:
     """For a get's `out`. The view of an immutable array is read-only, and so is refused."""
-    views = {}
-    for name, array in out.items():
-        if _is_negated(array):
-            raise UsageError(f'out["{name}"] is a negated view. Give its resolve_neg() instead.')
-        view = viewed(array, f'out["{name}"]')
-        views[name] = _writable(view) if _is_tensor(array) and not view.flags.writeable else view
-    return views
+    if _is_negated(array):
+        raise UsageError(f"{what} is a negated view. Give its resolve_neg() instead.")
+    view = viewed(array, what)
+    return _writable(view) if _is_tensor(array) and not view.flags.writeable else view
 
 
 def mark_changed(arrays: Iterable[Any]) -> None:

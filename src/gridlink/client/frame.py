@@ -4,8 +4,6 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from numpy.typing import NDArray
-
 from gridlink.client.frame_axes import FrameAxes
 from gridlink.client.frame_pool import Field as Field
 from gridlink.config.spec import FieldSpec, Levels
@@ -15,8 +13,8 @@ from gridlink.grids.arrays import Floats
 if TYPE_CHECKING:
     import xarray
 
-Out = Mapping[str, NDArray[Any]]
-"""The caller's own arrays, for a get to fill."""
+Out = Mapping[str, Any]
+"""The caller's own arrays, for a get to fill: for each field an array, or `(values, mask)`."""
 
 
 class Budget(NamedTuple):

@@ -8,9 +8,10 @@ import math
 from collections.abc import Iterable, Mapping
 from itertools import groupby
 from typing import Any, NamedTuple
+from weakref import ref
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from gridlink.config.spec import FieldSpec
 from gridlink.plan.pieces import field_shape
@@ -21,10 +22,15 @@ from gridlink.wire.reuse import is_unused
 Field = np.ma.MaskedArray[Any, np.dtype[Any]]
 
 _SPARES = 3
+_OWN_MASK = "_gridlink_own_mask"
+"""A masked array's attribute with a weak reference to its mask. Views do not inherit it."""
 
 
 class _Bare(np.ndarray[Any, np.dtype[Any]]):
     """Laid out like a MaskedArray, but with no Python code in its making."""
+
+    mask_ids: dict[int, int]
+    """In the base of some fields: the `id` of each one's mask, by its own. It holds neither."""
 
 
 _STATE = vars(np.ma.MaskedArray(np.zeros(1), mask=np.zeros(1, bool)))
@@ -37,13 +43,24 @@ def _masked(values: Any, missing: NDArray[Any]) -> Field:
     return values  # type: ignore[no-any-return]
 
 
-def assign(array: NDArray[Any], values: ArrayLike, missing: ArrayLike) -> None:
-    """As `array[...] =`, but a hard mask is set too. It would keep an earlier read's cells."""
-    np.asarray(array)[...] = values
-    if isinstance(array, np.ma.MaskedArray):
-        if np.ma.getmask(array) is np.ma.nomask:
-            array.mask = False
-        np.ma.getmaskarray(array)[...] = missing
+def new_field(values: NDArray[Any], missing: NDArray[Any]) -> Field:
+    """A frame's field over these arrays, which nothing else may use."""
+    field: Field = np.ma.MaskedArray(values, missing)
+    note_own_mask(field)
+    return field
+
+
+def note_own_mask(array: Field) -> None:
+    """From now on a get may set this mask, whatever else comes to refer to it."""
+    vars(array)[_OWN_MASK] = ref(np.ma.getmask(array))
+
+
+def has_own_mask(array: Field) -> bool:
+    """Whether that was noted, or it is a pool's field with the mask that it was made with."""
+    state, base = vars(array), array.base
+    if type(base) is _Bare and base.mask_ids.get(id(array)) == id(state["_mask"]):
+        return state["_mask"].base is base.base
+    return _OWN_MASK in state and state[_OWN_MASK]() is state["_mask"]
 
 
 class FrameBuffer:
@@ -114,9 +131,13 @@ class FramePool:
     def _fields_over(self, memory: Buffer) -> dict[str, Field]:
         fields = self._no_fields.copy()
         for names, shape, dtype, values_at, missing_at in self._runs:
-            values: Any = _Bare(shape, dtype, memory, values_at)
+            block = _Bare(shape, dtype, memory, values_at)
+            values: Any = block
             missing: Any = np.ndarray(shape, bool, memory, self._sizes[0] + missing_at)
             if len(shape) == 1:  # Scalars, which iteration would copy.
                 values, missing = ([a[k, ...] for k in range(len(a))] for a in (values, missing))
-            fields.update(zip(names, map(_masked, values, missing), strict=False))
+            masks = [*missing]
+            made = [*map(_masked, values, masks)]
+            block.mask_ids = dict(zip(map(id, made), map(id, masks), strict=False))
+            fields.update(zip(names, made, strict=False))
         return fields

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from gridlink.client.frame import Budget, Frame, copy_of
+from gridlink.client.frame_pool import new_field
 from gridlink.client.getting.budgets import budgeted, from_storage
 from gridlink.client.offline.initial_budgets import AllCells, LateBudgets
 from gridlink.client.offline.initial_fill import filled
@@ -80,7 +81,7 @@ def initial_frame(
 
     def masked(values: dict[str, Floats]) -> dict[str, Any]:
         return {
-            name: np.ma.MaskedArray(plain.astype(specs[name].dtype), np.isnan(plain))
+            name: new_field(plain.astype(specs[name].dtype), np.asarray(np.isnan(plain)))
             for name, plain in values.items()
         }
 

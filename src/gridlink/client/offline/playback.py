@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridlink.client.frame import Budget, Field, Frame, copy_of
+from gridlink.client.frame_pool import new_field
 from gridlink.client.getting.budgets import from_storage
 from gridlink.client.offline.recording import read_label
 from gridlink.client.offline.recording_file import (
@@ -99,7 +100,7 @@ class Playback:
         for name, spec in specs.items():
             shape = field_shape(spec, self._shape)
             values, mask, fractions[name] = (whole[name][p].reshape(shape).copy() for p in PARTS)
-            fields[name] = np.ma.MaskedArray(values, mask)
+            fields[name] = new_field(values, mask)
         sent = self._sent.share(t, self._rank) if t >= self.coupling.first else None
         shares = fractions
         if self._counted and (self._counts_all or self._counted.has(t)):

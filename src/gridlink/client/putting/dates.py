@@ -25,6 +25,9 @@ class DateCheck:
     One that moves is that of a record, which may lie as far from its put as from the record before
     it. So it may be held until the next is due, or be dated at either end of its interval. It may
     also be a climatology's, of another year.
+
+    But if every put so far, and at least two, had its own time as its date, an earlier date means
+    that the model's file has ended, or lacks a record.
     """
 
     def __init__(self, run: RunSpec) -> None:
@@ -32,6 +35,8 @@ class DateCheck:
         self._last: dict[tuple[str, str], int] = {}
         self._spacings: dict[tuple[str, str], list[int]] = {}
         """Between the last four records, leaving out a climatology's jump to its start."""
+        self._on_time: dict[tuple[str, str], tuple[int, int] | None] = {}
+        """The first and last put, while every put has had its own time as its date."""
 
     def check(self, output: str, name: str, array: "xarray.DataArray", t: int, every: int) -> None:
         dates = [c for c in ("valid_time", "time", "time_counter") if c in array.coords]
@@ -49,13 +54,19 @@ class DateCheck:
         allowed = step or spacing
         if not step and spacing >= _UNEVEN:
             allowed += min(spacing // 4, _MOST_LONGER)
-        if allowed and not self._is_near(stamp, t, max(allowed, every)):
+        on_time = self._on_time.get(key, (t, t))
+        if on_time and t > on_time[1] + every:  # A put between them had no date.
+            on_time = None
+        lags = stamp < t and (not step or t - stamp < _YEAR // 2)  # Or a climatology begins again.
+        is_stale = lags and on_time and on_time[0] < on_time[1]
+        if is_stale or (allowed and not self._is_near(stamp, t, max(allowed, every))):
             raise UsageError(
                 f'field "{name}" is dated {self._date(stamp)}, but this put is at {self._date(t)}. '
                 "Select the record of that time, and check that its file reaches so far. If this "
                 f'record is meant, as where records get sparser, use .drop_vars("{dates[0]}").'
             )
         self._last[key] = stamp
+        self._on_time[key] = (on_time[0], t) if on_time and stamp == t else None
         if step and (step < _YEAR // 2 or not spacing):
             self._spacings[key] = [*recent, step][-3:]
 

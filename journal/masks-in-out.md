@@ -1,0 +1,35 @@
+# A get sets only a mask that is the array's own
+
+**The problem.** numpy shares masks silently, and a get into `out` must set one. 0.7.0 guessed from bases and strides whether an
+array was a view of a masked array, whose mask it should set. A slice with a lent mask looks the same, so a get
+[changed the land mask](bugs/values7-01-get-changes-the-land-mask.md). A view of an array that had no mask yet
+[left unmasked NaN in its parent](bugs/core8-04-view-of-an-unmasked-array.md). Three earlier fixes each broke a right program.
+
+**The rule.** A right and a wrong use have the same objects here, so the model has to say which it means. A get refuses to change a mask that
+anything else can reach, and to put missing cells into what may be a maskless view. `out={"sst": (values, mask)}` writes both
+arrays. The guesses, and the table of masks that gets had filled, are deleted.
+
+| Option | Result |
+| --- | --- |
+| Count references to the mask and its base | The first prototype. It refuses `np.ma.masked_all(shape).T` and `np.ma.zeros(n).reshape(...)`, whose parents nobody holds |
+| Follow bases and masks, and ask which of those objects something else holds | Chosen. All 20 own arrays of the tests are taken, and all 21 shared ones refused |
+| Give a maskless view a mask at a get with no missing cells, as before | It would then pass for its own, and the next get would leave NaN in the parent. It now stays without one |
+| Remember an own mask by `id` | A ufunc with `out=` replaces the mask by its operand's, and ids are used again. A weak reference is kept instead |
+
+Frames' fields are marked as they are made. Their masks lie in one buffer with the values, so counts would call them shared. Replays and `initial` reads
+mark theirs too, so that a model meets the same answers there.
+
+Counts go through `wire/reuse.py`, which measures the interpreter's own references at import. The 41 arrays were judged 200 times each, so that
+the interpreter had specialised the code, with the same result under CPython 3.11 (numpy 2.0.2 and 2.4.6), 3.12 (2.0.2) and 3.14 (2.5.5).
+
+**What stays.** A mask that was found to be the array's own stays so. So `-sst`, taken after a get into `sst`, follows later gets, as it would follow an
+assignment. `np.ma.array(plain[1:-1])` has the same objects as a maskless `big[1:-1]`, and needs `mask=False`.
+
+## A date that lags
+
+A model that selects its record by `method="ffill"` or `"nearest"` goes on putting the last one when its file ends. The first such put was taken, since
+a held record looks the same. It is now refused if at least two puts came before, and each had its own time as its date. Held records and constants lag
+from their second put on, so they are never refused by this. A put without a date ends the rule for that field, so that records which get sparser need
+`.drop_vars` no more often than before, but for that first put. A date that jumps back by half a year or more is a climatology's new year, and is judged as before.
+
+The count begins anew in each process, so a file that ends within a job's first two puts is noticed one put late, or not at all.
