@@ -9,6 +9,8 @@ siblings' gets raise `PeerStalled`: "it waits for air rank 1, which has not join
 
 **Fix.** None was tried. It was found too late for a change of the schedule to be tested.
 
+**Since 0.8.0** a job starts such a rank once more after an edit, and [fails at once if it does not join](../finished-is-a-record.md). The wait is left to ranks that are started by hand.
+
 **Remedy.** Let the rank join and close, and run the job again. Tried after such a failure, with an edit: the sibling made every read, once.
 
 **Test.** An expected failure, in tests/known_issues/test_detached_ranks_after_an_edit.py.

@@ -92,7 +92,8 @@ def test_a_model_that_stops_with_0_fails_the_job_and_no_file_changes(new_job, tm
     )
     process = job.gridlink("run", "run.toml", "--restarts", "0")
     assert process.wait() == 1
-    assert ("had not ended" if joins else "ended before oasis_terminate") in process.output
+    assert ("had not ended" if joins else "had not joined") in process.output
+    assert "optional" not in process.output
     assert not (tmp_path / "restart.nc").exists()
 
 

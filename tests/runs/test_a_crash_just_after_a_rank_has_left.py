@@ -209,3 +209,19 @@ def test_no_later_job_starts_a_reader_that_has_detached_by_its_close(start_run, 
     run.file.write_text(f'{run.file.read_text()}method = "nearest"\n')
     assert "log rank 0 has detached and finished" in job(run).result()
     assert notes(run, "log") == [0, 10]
+
+
+@RECOVERIES
+def test_an_edit_has_it_join_once_more_for_its_peers_sake(start_run, recover):
+    program = log(last_work="pass", skips="link.detached")
+    run = chain(
+        start_run, recover, 90, f'os.path.exists("skip") and rank and sys.exit()\n{program}'
+    )
+    assert [job(run, "--for", "30").wait() for _ in range(2)] == [75, 75] and starts(run, 1) == 1
+    run.file.write_text(f'{run.file.read_text()}method = "nearest"\n')
+    (run.path / "skip").touch()
+    command = job(run, "--restarts", "0")
+    assert command.wait() == 1 and "rank 1 gave the status 0, but had not joined" in command.output
+    (run.path / "skip").unlink()
+    job(run).result()
+    assert notes(run, "log") == EVERY_READ and starts(run, 1) == 2
