@@ -1,7 +1,9 @@
 """How a process finds its run, its rank and its own machine's broker."""
 
 import os
+import re
 import socket
+import time
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -37,6 +39,8 @@ _SIZE_VARIABLES = {
     "FLUX_TASK_RANK": "FLUX_JOB_SIZE",
     "SLURM_PROCID": "SLURM_STEP_NUM_TASKS",
 }
+_BROKER_START = 10.0
+"""Seconds after a launcher has written the run's manifest, in which its broker may yet come."""
 
 
 def find_folder(run: RunPlace = None) -> RunFolder:
@@ -136,19 +140,46 @@ class RunLocator:
             home = manifest.local[(before + rank) % total * len(manifest.local) // total]
         if manifest.local and (card := folder.card(home)):
             _refuse_other_host(folder, card)
-        return cls(folder, manifest, home)
+        locator = cls(folder, manifest, home)
+        if component in manifest.run.components:  # A guest often runs where no broker does.
+            with suppress(OSError):
+                locator._await_broker()
+        return locator
+
+    def _await_broker(self) -> None:
+        """Wait for this machine's broker, if the run is only starting. A rank keeps its shard."""
+        if self.home or self.home_card():
+            return
+        age = max(0.0, time.time() - self.folder.manifest_file.stat().st_mtime)
+        deadline = time.monotonic() + _BROKER_START - age
+        while time.monotonic() < deadline and not (self.stopped() or self.home_card()):
+            time.sleep(0.1)
+
+    def shard(self) -> str:
+        """The shard for a rank that joins for the first time.
+
+        It has the name of the machine's broker, or else that of the host. The coordinator moves a
+        host's shard to that host when a broker starts there.
+        """
+        self.home_card()
+        return self.home or re.sub(r"[^\w.-]|^[.-]|^$", "_", socket.gethostname(), flags=re.ASCII)
 
     def home_card(self) -> BrokerInfo | None:
-        """With no broker on its machine, a rank goes to one of the others."""
+        """The card of this machine's broker, if it has one."""
         if self.home:
             return self.folder.card(self.home)
         host = socket.gethostname()
         card = self.folder.card(host)
         if card is None or card.host != host:
-            names = [card.name for card in self.folder.cards_on(host)] or self.folder.brokers()
-            card = self.folder.card(names[os.getpid() % len(names)]) if names else None
+            cards = self.folder.cards_on(host) or self._outside_container()
+            card = cards[os.getpid() % len(cards)] if cards else None
         self.home = card.name if card else ""
         return card
+
+    def _outside_container(self) -> list[BrokerInfo]:
+        """The folder's only broker, if it runs on this machine under another host name."""
+        cards = self.folder.cards() if len(self.folder.brokers()) == 1 else []
+        return [card for card in cards if is_listening(local_address(card.life))]
 
     def machine(self) -> str | None:
         """Brokers on this machine are reached through shared memory."""
