@@ -6,13 +6,14 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 import pytest
 
 from gridlink.cluster.store.etcd_store import EtcdStore
 from gridlink.cluster.store.interface import MAX_WRITES, StoreUnavailable
-from gridlink.cluster.store.sqlite_store import SqliteStore
+from gridlink.cluster.store.sqlite_store import SqliteStore, take_over
 from gridlink.errors import ConfigError
 from tests.cluster.seeds import alive, eventually, lone_etcd
 
@@ -86,7 +87,7 @@ def test_racing_swaps_each_count_once(open_store):
 
 WRITER = """
 import sys
-from gridlink.cluster.store.sqlite_store import SqliteStore
+from gridlink.cluster.store.sqlite_store import SqliteStore, take_over
 store = SqliteStore(sys.argv[1])
 for count in range(1, 1_000_000):
     store.swap("unset", None, {"count": b"%d" % count, "ballast": bytes([count % 256]) * 200_000})
@@ -128,3 +129,29 @@ def test_a_file_that_is_not_sqlite_is_named_and_kept(tmp_path):
     with pytest.raises(ConfigError, match=r"keys\.sqlite: the file is damaged"):
         SqliteStore(file)
     assert file.read_text().startswith("something else")
+
+
+def test_an_exclusive_store_maps_no_file_and_any_store_reads_what_it_left(tmp_path):
+    path = tmp_path / "keys.sqlite"
+    for number, exclusive in enumerate([True, False, True, False]):
+        store = SqliteStore(path, exclusive=exclusive)
+        assert store.swap("key", b"%d" % number if number else None, {"key": b"%d" % (number + 1)})
+        maps = Path(f"/proc/{store._worker._process.pid}/maps").read_text()
+        assert (f"{path}-shm" in maps) != exclusive
+        store._dismiss()  # As in a crash, the commit stays in the log.
+
+
+def test_a_store_that_was_taken_over_changes_nothing_of_its_heir_s(tmp_path):
+    """It has kept its lock, and even a swap that began before it was replaced does no harm."""
+    path, replaced = tmp_path / "keys.sqlite", []
+    with contextlib.closing(SqliteStore(path, lambda: bool(replaced), exclusive=True)) as old:
+        assert old.swap("owner", None, {"owner": b"old", "step": b"1"})
+        take_over(path)
+        with contextlib.closing(SqliteStore(path, exclusive=True)) as heir:
+            assert heir.swap("owner", b"old", {"owner": b"heir"})
+        assert old.swap("owner", b"old", {"step": b"2"})
+        replaced.append(True)
+        with pytest.raises(StoreUnavailable, match="another broker"):
+            old.swap("owner", b"old", {"step": b"3"})
+    with contextlib.closing(SqliteStore(path)) as store:
+        assert store.read_all() == {"owner": b"heir", "step": b"1"}

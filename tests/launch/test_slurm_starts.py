@@ -43,3 +43,22 @@ def test_so_it_does_if_srun_notices(start_run, submit, monkeypatch, step, fate):
     steer += said("Submitted batch job 2") + "exit"
     submit(run, spares=1, within=f"PYTHONPATH={run.path}", steer=steer).result(280)
     assert "lost a node" in output(run) and "Submitted batch job 2" in output(run)
+
+
+LOCKS_OF_ITS_OWN = """
+import fcntl, socket, struct
+def ask(file, command, argument=0, real=fcntl.fcntl):
+    is_blind = command == fcntl.F_GETLK and socket.gethostname() != "node1"
+    answer = real(file, command, argument)
+    return struct.pack("h", fcntl.F_UNLCK) + answer[2:] if is_blind else answer
+fcntl.fcntl = ask
+"""
+
+
+def test_a_folder_whose_locks_reach_no_other_node_is_refused(start_run, submit):  # noqa: F811
+    """No mount option shows that of BeeGFS."""
+    run = start_run(coupled(), up=False)
+    (run.path / "sitecustomize.py").write_text(LOCKS_OF_ITS_OWN)
+    submit(run, within=f"PYTHONPATH={run.path}").result()
+    assert "node3 does not see the locks that other nodes hold" in output(run)
+    assert not run.folder.manifest_file.exists() and "job 2" not in output(run)

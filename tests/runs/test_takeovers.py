@@ -28,7 +28,7 @@ from gridlink.wire.folder import RunFolder, RunManifest, local_address
 from gridlink.wire.records import DiskState, Mark
 from tests.harness import PATIENCE, Run, cli, wait_until
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import exchange, model, pair, put, read
+from tests.runs.stories import Pending, exchange, model, pair, put, read
 
 CHECKPOINTS = {"checkpoint_every": 20}
 SYNCED = 'storage.durability = "disk"\n'
@@ -87,6 +87,24 @@ def test_brokers_that_lost_their_locks_and_go_on_cannot_harm_the_next_job(story,
     read(run.link("air"), 0, 10, 20, 30)
 
 
+def test_no_put_that_live_brokers_acknowledge_during_a_takeover_is_lost(story):
+    run = story(SYNCED + pair(max_behind=1000))
+    ocean, brokers, returned = run.puppet("ocean"), run.broker_processes().values(), []
+
+    def keep_putting():
+        for time in range(0, 10_000, 10):
+            put(ocean, time)
+            returned.append(time)
+
+    putting = Pending(keep_putting)
+    wait_until(lambda: len(returned) > 20)
+    for disk in run.dir.glob("data/*/"):
+        takeover.take_over(disk)
+    wait_until(lambda: not any(map(is_alive, brokers)))
+    ocean.kill(), putting.exception(PATIENCE)
+    read(run.up().link("air"), *returned)
+
+
 def test_a_broker_that_lost_its_lock_is_not_started_twice_on_its_own_host(story):
     run = story(pair())
     (lock := run.dir / "locks/b1.lock").unlink(), lock.write_text("freed")
@@ -132,7 +150,7 @@ def test_only_an_end_that_may_not_have_been_one_makes_an_heir(story):
         lose_all_nodes(run, [ocean])
         put(ocean := run.up().link("ocean"), time)
         assert numbers(run) == {number}
-    assert {path.name for path in run.dir.glob("data/*/*")} == {"stamp.json", "heir-2"}
+    assert {path.stem for path in run.dir.glob("data/*/*")} == {"stamp", "heir-2"}
     read(run.link("air"), 0, 10, 20, 30, 40)
 
 
@@ -300,7 +318,7 @@ def test_a_takeover_that_is_interrupted_loses_nothing(old, monkeypatch, mishap, 
     assert next(steps) > at and last_record(path) == (1, 0)
     number = takeover.take_over(path)
     assert last_record(path) == (1, 0)
-    assert {each.name for each in path.iterdir()} == {"stamp.json", f"heir-{number}"}
+    assert {each.stem for each in path.iterdir()} == {"stamp", f"heir-{number}"}
 
 
 def test_a_log_that_grows_while_it_is_read_is_not_taken_for_damaged(old):

@@ -17,6 +17,7 @@ import msgspec
 import psutil
 from msgspec import Struct
 
+from gridlink.cluster.store import sqlite_store
 from gridlink.cluster.store.embedded_etcd.seat import Seat
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError, GridlinkError
@@ -85,6 +86,8 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
             if heir is None:
                 last = folder.card(self.name)
                 heir = takeover.take_over(folder.data_dir(self.name), last.heir if last else 0)
+                if self._is_sole_seed(folder):
+                    sqlite_store.take_over(folder.store_file)
             if store := self._store(folder, heir):
                 cleanup.callback(store.close)
             view = serve(
@@ -147,17 +150,21 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
         reason = folder.displacement()
         return "" if reason and self.shared_host and locks.supervised(folder) else reason
 
+    def _is_sole_seed(self, folder: RunFolder) -> bool:
+        """Whether it alone uses the records, in a folder that a Slurm job's nodes share."""
+        return self.seed is not None and bool(folder.manifest().outer_seed)
+
     def _store(self, folder: RunFolder, heir: int) -> Store | None:
         seeds = folder.manifest().seeds
         if self.seed is None and (self.shared_host or self.etcd or len(seeds) != SEEDS):
             return None
         if self.shared_host:
-            from gridlink.cluster.store.sqlite_store import SqliteStore
 
             def is_replaced() -> bool:
                 return heirs.claimed_number(folder.data_dir(self.name)) > heir
 
-            return SqliteStore(lambda: folder.store_file, is_replaced)
+            exclusive = self._is_sole_seed(folder)
+            return sqlite_store.SqliteStore(lambda: folder.store_file, is_replaced, exclusive)
         if self.etcd:
             from gridlink.cluster.store.etcd_store import EtcdStore, Login, run_prefix
             from gridlink.cluster.store.etcd_tenancy import Tenancy

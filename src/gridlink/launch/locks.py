@@ -58,10 +58,14 @@ def turn(folder: RunFolder) -> Iterator[int]:
 @contextmanager
 def turn_within_job(folder: RunFolder) -> Iterator[int]:
     """As `turn`, but no state of the folder may keep a job from mending itself or stopping."""
-    with outwaiting(open)(folder.path / "launch.lock", "ab", opener=_private) as file:
+    with outwaiting(open)(turn_file(folder), "ab", opener=_private) as file:
         outwaiting(_lock)(file, fcntl.F_OFD_SETLKW)
         _refuse_other_release(folder)
         yield file.fileno()
+
+
+def turn_file(folder: RunFolder) -> Path:
+    return folder.path / "launch.lock"
 
 
 @outwaiting
@@ -175,6 +179,20 @@ def require_shared_locks(folder: RunFolder) -> None:
             f"{folder.path} is on {mount.point}, which is mounted with `{min(local)}`. Other "
             f"nodes do not see its locks, so two jobs could use the folder at once. {_REMEDY}"
         )
+
+
+def seems_free(path: Path) -> bool:
+    """Whether this node is told that nobody has the file's lock. An error tells it nothing."""
+    with suppress(OSError, ConfigError), open(path, "rb") as file:
+        return bool(_FLOCK.unpack(_lock(file, fcntl.F_GETLK))[0] == fcntl.F_UNLCK)
+    return False
+
+
+def not_shared(folder: Path, node: str) -> ConfigError:
+    return ConfigError(
+        f"{node} does not see the locks that other nodes hold in {folder}, so two jobs could use "
+        f"the folder at once. {_REMEDY} BeeGFS needs `tuneUseGlobalFileLocks = true`."
+    )
 
 
 def crashed(folder: RunFolder, broker: str) -> bool:

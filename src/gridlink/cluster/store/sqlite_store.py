@@ -19,17 +19,33 @@ from typing import Any, cast
 from gridlink.cluster.store import sqlite_worker
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.errors import ConfigError
+from gridlink.util.durable import write_whole
 
 TIMEOUT = 10.0
 """Seconds for one call: long enough for a sync on a disk that is busy with a checkpoint."""
 
 
+def take_over(path: Path) -> None:
+    """Replace the store's files by copies, which a process that has them open cannot reach.
+
+    Call this once the last user `is_replaced`. It may still finish one call meanwhile.
+    """
+    path = path.resolve()
+    files = [file for file in (path.with_name(f"{path.name}-wal"), path) if file.exists()]
+    contents: list[bytes] = []
+    while (latest := [file.read_bytes() for file in files]) != contents:
+        contents = latest
+    for file, content in zip(files, contents, strict=True):
+        write_whole(file, content)
+
+
 class _Worker:
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, exclusive: bool) -> None:
+        options = ["--exclusive"] if exclusive else []
         self._socket, theirs = socket.socketpair()
         with theirs:
             self._process = subprocess.Popen(
-                [sys.executable, "-I", "-S", sqlite_worker.__file__, path],
+                [sys.executable, "-I", "-S", sqlite_worker.__file__, path, *options],
                 stdin=theirs.fileno(),
                 stdout=theirs.fileno(),
                 start_new_session=True,
@@ -52,13 +68,17 @@ class SqliteStore:
     votes = None
 
     def __init__(
-        self, path: Path | Callable[[], Path], is_replaced: Callable[[], bool] = lambda: False
+        self,
+        path: Path | Callable[[], Path],
+        is_replaced: Callable[[], bool] = lambda: False,
+        exclusive: bool = False,
     ) -> None:
         """A `path` function is asked whenever the file is opened, since its folder may have moved.
 
         Once its broker `is_replaced` it writes nothing, or it could lead the next job's run.
+        An `exclusive` store is the file's only user, and may be on a network file system.
         """
-        self._is_replaced = is_replaced
+        self._is_replaced, self._exclusive = is_replaced, exclusive
         self._locate = path if callable(path) else lambda: path
         self._path = self._locate()
         self._turn = threading.Lock()
@@ -94,9 +114,9 @@ class SqliteStore:
         try:
             if self._closed:
                 raise StoreUnavailable(f"{self._path}: the store is closed")
-            if name == "swap" and self._is_replaced():
+            if (name == "swap" or not self._worker) and self._is_replaced():
                 raise StoreUnavailable(f"{self._path}: another broker has taken this one's place")
-            self._worker = self._worker or _Worker(os.path.abspath(self._locate()))
+            self._worker = self._worker or _Worker(os.path.abspath(self._locate()), self._exclusive)
             error, result = self._worker.ask((name, arguments))
             if error == sqlite_worker.IO_ERROR:  # Its descriptors may stay stale, so open anew.
                 raise OSError(error)

@@ -8,6 +8,9 @@ file's header, and it is checked whenever the file is opened or read whole.
 
 Nor does it sync the mapped file that says how long its log is. A shared file system may drop a page
 that it has failed to write, which would undo commits. So that file is synced before an answer.
+
+SQLite does not support that mapped file on a network file system. An `exclusive` connection does
+without it, and keeps every other connection out for as long as it is open.
 """
 
 import marshal
@@ -23,8 +26,10 @@ IO_ERROR = "disk I/O error"
 DAMAGED = "the file is damaged. Restore it from a copy, or start the run in a new folder."
 
 
-def connect(path: str) -> sqlite3.Connection:
+def connect(path: str, exclusive: bool = False) -> sqlite3.Connection:
     db = sqlite3.connect(path, timeout=LOCK_WAIT, isolation_level=None)
+    if exclusive:
+        db.execute("PRAGMA locking_mode = EXCLUSIVE")
     deadline = time.monotonic() + LOCK_WAIT
     while True:
         try:
@@ -100,18 +105,18 @@ def _checksum(rows: Iterable[tuple[str, bytes]]) -> int:
     return total >> 1
 
 
-def serve(path: str) -> None:
+def serve(path: str, exclusive: bool = False) -> None:
     """Answer each (name, arguments) on standard input with (error, result), until it closes."""
     os.umask(0o077)
     db = index = None
     while True:
         name, arguments = marshal.load(sys.stdin.buffer)
         try:
-            db = db or connect(path)
-            index = index or _open_index(db)
+            db = db or connect(path, exclusive)
+            index = None if exclusive else index or _open_index(db)
             call = {"get": get, "read_all": read_all, "swap": swap, "settle": settle}[name]
             reply = ("", call(db, *arguments))  # type: ignore[operator]
-            if call in (swap, settle):
+            if index and call in (swap, settle):
                 os.fdatasync(index)
         except OSError:
             reply = (IO_ERROR, None)
@@ -125,6 +130,6 @@ def serve(path: str) -> None:
 
 if __name__ == "__main__":
     try:
-        serve(sys.argv[1])
+        serve(sys.argv[1], "--exclusive" in sys.argv[2:])
     except (EOFError, ConnectionError):
         os._exit(0)

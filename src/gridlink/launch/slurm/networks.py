@@ -3,6 +3,8 @@
 A node's name usually leads to its management network. Link speeds alone do not tell either: a
 bridge claims one, and leads nowhere. So one task on each node dials every address, and the last
 node times a stream to each. A step of its own on the first node says what to dial.
+
+The last node also tries whether it sees a lock that the job's script holds.
 """
 
 import os
@@ -23,6 +25,7 @@ import psutil
 from msgspec import Struct
 
 from gridlink.errors import ConfigError, GridlinkError, Timeout
+from gridlink.launch import locks
 from gridlink.launch.crash_report import MachineLost
 from gridlink.launch.slurm.job import Job, has_failed_by_itself
 
@@ -31,6 +34,7 @@ _DIAL_SECONDS = 3.0
 _STREAM_SECONDS = 0.15
 _CHUNK = 1 << 20
 _SWITCH = "switch="
+_LOCK_IS_UNSEEN = "lock=unseen"
 _ALIKE = 2.0
 """One stream fills no fast link, so between rates within this factor the link speeds decide."""
 
@@ -53,12 +57,18 @@ class _Offer(Struct):
     secret: str
 
 
-def survey(job: Job, switches: dict[str, str] | None = None) -> list[Network]:
-    """For a job of two nodes or more. It notes each node's switch, where Slurm knows that."""
+def survey(
+    job: Job, switches: dict[str, str] | None = None, lock: Path | None = None
+) -> list[Network]:
+    """For a job of two nodes or more. It notes each node's switch, where Slurm knows that.
+
+    Raises `ConfigError` if the last node finds the file `lock` free, which the caller has locked.
+    """
     first, *others = job.nodes
     said: list[tuple[str, str]] = []
     """The tasks' findings, by node."""
     complaints: list[str] = []
+    blind: list[str] = []
 
     def hear(lines: Iterable[str], nodes: list[str]) -> str:
         """Up to the first node's offer, if it comes."""
@@ -68,6 +78,8 @@ def survey(job: Job, switches: dict[str, str] | None = None) -> list[Network]:
                 return words
             if words.startswith('[{"interface"'):
                 said.append((nodes[int(label)], words))
+            elif words == _LOCK_IS_UNSEEN:
+                blind.append(nodes[int(label)])
             elif not words.startswith(_SWITCH):
                 complaints.append(line)
             elif switches is not None:
@@ -76,8 +88,10 @@ def survey(job: Job, switches: dict[str, str] | None = None) -> list[Network]:
 
     with _step(job, [first]) as listener:
         if offer := hear(listener, [first]):
-            with _step(job, others, offer) as diallers:
+            with _step(job, others, offer, str(lock or "")) as diallers:
                 hear(diallers, others)
+    if lock and blind:
+        raise locks.not_shared(lock.parent, blind[0])
     if len(said) < len(others):
         words = "".join(complaints[:20])
         if offer and not has_failed_by_itself("".join(complaints)):
@@ -193,6 +207,8 @@ if __name__ == "__main__":
         print(_SWITCH + ".".join(switch), flush=True)
     if sys.argv[1:]:
         is_last = int(os.environ["SLURM_PROCID"]) == int(os.environ["SLURM_NTASKS"]) - 1
+        if is_last and sys.argv[2] and locks.seems_free(Path(sys.argv[2])):
+            print(_LOCK_IS_UNSEEN, flush=True)
         _dial(msgspec.json.decode(sys.argv[1], type=_Offer), timed=is_last)
     else:
         _listen()
