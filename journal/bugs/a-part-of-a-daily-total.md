@@ -1,5 +1,7 @@
 # A quarter of a daily total is refused for a 6-hourly output
 
+**Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
+
 Open. It is a needless refusal, with a remedy.
 
 **Found by** testing (by a model) of the refusal of totals over another period.

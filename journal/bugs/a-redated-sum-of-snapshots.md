@@ -1,5 +1,7 @@
 # A sum that CDO dated anew passes for snapshots if its input said so (open)
 
+**Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
+
 **Found by** an independent tester (a model) of the mends to the stand-in, who saw that an undone guess had taken this case's test with it.
 
 **How it shows.** After `cdo setday,1 -monsum` of records that say `time: point`, the totals are interpolated, and the job exits with 0.

@@ -1,5 +1,7 @@
 # Means that CDO had dated anew came early
 
+**Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
+
 `clients40/04`
 
 **Found by** an independent tester (a model) of the clients and connectors.

@@ -1,5 +1,7 @@
 # A wider mask changed reads, dropped others, and spoilt a recording
 
+**Since 0.8.0**, what was left open here is ended: see [A stand-in checks its whole job first](../checking-a-stand-ins-whole-job.md). The rest of this file describes 0.7.0.
+
 `parts8/02` to `parts8/07`
 
 **Found by** an independent tester (a model) of the fix of `user/02`, which caused them.

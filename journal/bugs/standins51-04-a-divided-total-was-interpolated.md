@@ -1,5 +1,7 @@
 # A quarter of a daily total was interpolated (open)
 
+**Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
+
 `standins51/04`
 
 **Found by** an independent tester (a model) of the changes to the stand-in.

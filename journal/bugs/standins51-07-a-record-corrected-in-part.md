@@ -1,5 +1,7 @@
 # A missed record that was corrected in part was skipped (partly open)
 
+**Since 0.8.0**, what was left open here is ended: see [A stand-in checks its whole job first](../checking-a-stand-ins-whole-job.md). The rest of this file describes 0.7.0.
+
 `standins51/07`
 
 **Found by** an independent tester (a model) of the changes to the stand-in, as a lead.

@@ -1,5 +1,7 @@
 # Totals are interpolated as the second factor after their own mask (open)
 
+**Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
+
 `standins53/01`
 
 **Found by** an independent tester (a model) of the mends to the stand-in. 0.6.0, which did not read the history, does the same.

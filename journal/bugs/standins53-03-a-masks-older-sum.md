@@ -1,5 +1,7 @@
 # An older sum behind a mask makes a temperature a total (open)
 
+**Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
+
 `standins53/03`
 
 **Found by** an independent tester (a model) of the mends to the stand-in. It is a regression since 0.6.0, and came with

@@ -1,5 +1,7 @@
 # A mean of totals passes as a merge's later variable
 
+**Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
+
 `values31/08`, open in part.
 
 **Found by** an independent tester (a model) of the fixes to values.

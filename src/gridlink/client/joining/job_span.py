@@ -12,7 +12,7 @@ def job_span(folder: RunFolder, component: str) -> tuple[int, int]:
     In a job that begins with a carryover, all its ranks find the same, whenever they ask.
     """
     manifest = folder.manifest()
-    if not (folder.cards() or folder.seeds(manifest)):
+    if folder.stopped_file.exists() or not (folder.cards() or folder.seeds(manifest)):
         return 0, 0
     patience = max(20, manifest.run.lost)
     view = admin.browse(folder, patience, COMMON)

@@ -49,7 +49,7 @@ class RegionCheck:
         folder, spec = self._folder, self._run.components[producer]
         if note := read_note(folder.path, producer):
             return note.by_grid if note.command == spec.command else {}
-        if not self._is_guest or folder.store_file.exists():
+        if not self._is_guest or folder.store_file.exists() or folder.stopped_file.exists():
             return {}
         # The stand-in may have left its note on a machine that shares no folder with this one.
         if producer not in self._from_brokers:
