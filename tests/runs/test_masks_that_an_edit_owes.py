@@ -1,11 +1,13 @@
 """A read that is still to be made keeps its cells and masks over an edit, or that is refused."""
 
+import errno
+
 import netCDF4
 import numpy as np
 import pytest
 
 from gridlink import ConfigError, Timeout
-from gridlink.launch.edits import kept_reads
+from gridlink.launch.edits import handover, kept_reads
 from gridlink.launch.rewind import rewind
 from gridlink.run_handle import RunHandle
 from tests.harness import cli
@@ -99,8 +101,23 @@ def test_a_new_map_may_leave_out_the_cells_that_the_old_one_did(story, tmp_path)
     check(run.link("air").get("ocean", 20), 10, np.roll(INDEX, 1) % SOUTH.size)
 
 
-@pytest.mark.parametrize("upgraded", ["before the edit", "before the rewind", "after the rewind"])
-def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(story, monkeypatch, upgraded):
+@pytest.mark.parametrize(
+    ("upgraded", "hindrance"),
+    [
+        ("before the edit", ""),
+        ("before the rewind", ""),
+        ("after the rewind", ""),
+        ("before the rewind", "a live rewind"),
+        ("after the rewind", "a crash"),
+        ("after the rewind", "a full disk"),
+    ],
+)
+def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(
+    story, monkeypatch, upgraded, hindrance
+):
+    def full_disk(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
     def job(start, end):
         with run.link("air") as air:
             frames = {t: air.get("ocean", t) for t in range(start, end) if air.due("ocean", t)}
@@ -130,8 +147,20 @@ def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(story, mon
     run.down()
     if upgraded == "before the rewind":
         run.up().down()
+    if hindrance in ("a live rewind", "a crash"):
+        run.up()
+    if hindrance == "a crash":
+        run.kill_broker(*run.broker_processes())
     rewind(run.folder, 120)
-    run.up()
+    with monkeypatch.context() as patch:
+        if hindrance == "a full disk":
+            patch.setattr(handover, "hand_over", full_disk)
+        run.up()
+    if hindrance:
+        for component in "ocean", "air":
+            with pytest.raises(ConfigError, match=r"air\.ocean would lack.*`gridlink down`"):
+                run.link(component)
+        run.down(), run.up()
     with stand_in(globe(6, 4)) as ocean:
         put(ocean, *range(120, 160, 10))
     frame = job(120, 180)[150]

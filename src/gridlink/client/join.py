@@ -49,6 +49,7 @@ from gridlink.plan import codec
 from gridlink.plan.losses.question import searched_grids
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import Registration, grid_label, register
+from gridlink.upgrade.lone_seams import refuse_reopened
 from gridlink.util import signals
 from gridlink.util.file_errors import StrictPath
 from gridlink.wire import messages as m
@@ -299,6 +300,7 @@ def enter(
             component = _claim_as_guest(session, wish, patience)
         else:
             claim()
+        refuse_reopened(locator.folder, run, session.rewinds)
         run = ending_at(in_history(run, session.rewinds), session.job_end)
         if not (guest or _role.get() == "archive"):
             run = for_a_model(run, component)
