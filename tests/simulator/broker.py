@@ -15,6 +15,7 @@ from gridlink.broker.storage import digest_log
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.client import direct
 from gridlink.client.getting import ahead
+from gridlink.client.net import lanes
 from gridlink.cluster import membership
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.errors import GridlinkError
@@ -59,6 +60,7 @@ def thresholds(scenario):
             stack.enter_context(patch.object(early_sums, "_WORTH", 1))
             stack.enter_context(patch.multiple(offload, SOURCES=2, FEWEST=1, COARSER=0))
             stack.enter_context(patch.object(segment, "SLOTS", 6))
+            stack.enter_context(patch.object(lanes, "UNSHARED", 0))
             stack.enter_context(patch.object(direct, "LEAST_IN_FILE", 0))
             stack.enter_context(patch.object(direct, "SharedMemory", Mock(create=Memory)))
             stack.enter_context(patch.object(membership, "FEW", 2))

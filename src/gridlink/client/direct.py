@@ -8,11 +8,13 @@ has announced every read so far; for any other read it turns to the holders.
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import cycle
 from typing import Any
 
 import numpy as np
 
+from gridlink.client.net.lanes import Lane
 from gridlink.client.net.poller import Connection
 from gridlink.client.net.session import Session
 from gridlink.config.coupling import Coupling
@@ -32,9 +34,8 @@ _KEPT_PACKETS, _KEPT_BYTES = 5, 32 << 20
 """A consumer keeps so many reads of an input, or more if they fit. The holders have the rest."""
 _IN_SOCKETS = 16 << 20
 """More than the two ends of a connection usually hold."""
-
-Packets = list[tuple[Connection, m.Packet | None, Body | None]]
-"""With no message, the connection is to be closed."""
+_MOST_LANES = 1024
+"""On one connection. That is more than a component may have inputs."""
 
 
 def callee(component: str, rank: int, life: int) -> str:
@@ -42,58 +43,80 @@ def callee(component: str, rank: int, life: int) -> str:
 
 
 @dataclass(slots=True)
+class _Caller:
+    """A consumer rank's connection, and its routes by the numbers of their lanes."""
+
+    routes: dict[int, "_Outgoing"] = field(default_factory=dict)
+    drains: int = 0
+    """How many packets found nothing waiting to be sent before them."""
+
+
+@dataclass(slots=True, eq=False)
 class _Outgoing:
     connection: Connection
+    caller: _Caller
+    lane: int
+    output: str
     every: Period
     lag: Interval
     max_behind: int
     packer: Packer
     number: int
     skipped: int = 0
+    sent_in: int = -1
+    """The caller's `drains` at its last packet. Once they differ, that packet has left."""
     order: tuple[Any, ...] | None = None
     """Memory and programs for the put's own pass, once a first packet has shown that they fit."""
     ring: Iterator[tuple[Buffer, tuple[SharedFile, int]]] | None = None
     source: tuple[SharedFile, int] | None = None
     """Where that memory is, if it is in a file."""
+    offsets: list[int] = field(default_factory=list)
+    """Of the ring's places."""
 
 
-def _ring(size: int, max_behind: int) -> Iterator[tuple[Buffer, tuple[SharedFile, int]]]:
-    """Places for packets, in turn. The kernel reads each until its consumer has it all.
-
-    Should one be written again before that, the digest fails, and the holders deliver.
-    """
-    allocator = Allocator(memory := SharedMemory.create())
-    offsets = [allocator.take(size) for _ in range(2 + min(max_behind, _IN_SOCKETS // size))]
-    return cycle([(memory.view(at, size), (memory.file, at)) for at in offsets])
+Packets = list[tuple[_Outgoing, m.Packet | None, Body | None]]
+"""With no message, the connection is to be closed."""
 
 
 class Sender:
     def __init__(self, rank: int) -> None:
         self._rank = rank
-        self.routes: dict[str, dict[Connection, _Outgoing]] = {}
+        self._callers: dict[Connection, _Caller] = {}
+        self.routes: dict[str, list[_Outgoing]] = {}
+        """By output."""
         self.lanes = 0
         """How many routes have ever come."""
+        self._rings: tuple[SharedMemory, Allocator] | None = None
+        """One file has the rings of all routes, so that open files do not grow with them."""
 
     def receive(self, connection: Connection, message: m.Message | None, body: Body | None) -> None:
-        for routes in self.routes.values():
-            routes.pop(connection, None)
-        if not isinstance(message, m.Lane) or body is None:
-            return connection.close()
+        if not isinstance(message, m.Lane | m.EndLane):
+            return self._hang_up(connection)
+        caller = self._callers.setdefault(connection, _Caller())
+        if earlier := caller.routes.pop(message.number, None):
+            self._drop(earlier)
+        if isinstance(message, m.EndLane):
+            return
+        if body is None or len(caller.routes) >= _MOST_LANES:
+            return self._hang_up(connection)
         try:
             packer = Packer(message.coupling, codec.decode(body.data, SendTable))
         except (ValueError, LookupError):
-            return connection.close()
+            return self._hang_up(connection)
         spec = message.coupling.input
-        route = _Outgoing(connection, spec.every, spec.lag, spec.max_behind, packer, self.lanes)
-        self.routes.setdefault(spec.output, {})[connection] = route
+        reads = spec.output, spec.every, spec.lag, spec.max_behind
+        route = _Outgoing(connection, caller, message.number, *reads, packer, self.lanes)
+        self.routes.setdefault(spec.output, []).append(route)
+        caller.routes[route.lane] = route
         self.lanes += 1
 
     def due(self, output: str, time: int, first_lane: int = 0) -> list[_Outgoing]:
         """The routes that this put feeds."""
         due = []
-        for route in self.routes.get(output, {}).values():
+        for route in self.routes.get(output, ()):
             if not (time + route.lag) % route.every and route.number >= first_lane:
-                route.skipped = route.skipped + 1 if route.connection.backlog else 0
+                is_behind = route.connection.backlog and route.sent_in == route.caller.drains
+                route.skipped = route.skipped + 1 if is_behind else 0
                 due.append(route)
         return due
 
@@ -117,16 +140,18 @@ class Sender:
                 body.source = route.source
             else:
                 body = self._pack_apart(route, piece)
-            packet = m.Packet(time + route.lag) if route.skipped < _MAX_SKIPPED else None
-            packets.append((route.connection, packet, body))
+            packet = m.Packet(time + route.lag, route.lane)
+            packets.append((route, packet if route.skipped < _MAX_SKIPPED else None, body))
         return packets
 
     def send(self, packets: Packets, saved: bool) -> None:
         """`saved` says that they were packed from the very piece that stands for their step."""
-        for connection, packet, body in packets:
+        for route, packet, body in packets:
+            connection, caller = route.connection, route.caller
             if packet is None:
-                self.receive(connection, None, None)
+                self._hang_up(connection)
             else:
+                route.sent_in = caller.drains = caller.drains + (not connection.backlog)
                 connection.send(packet, body if saved else None)
 
     def _pack_apart(self, route: _Outgoing, piece: Body) -> Body | None:
@@ -144,14 +169,41 @@ class Sender:
             route.order = np.empty(packer.capacity, np.uint8), *packer.programs
             if packer.capacity >= LEAST_IN_FILE:
                 with suppress(OSError):  # At the process's limits, the kernel has to copy.
-                    route.ring = _ring(packer.capacity, route.max_behind)
+                    self._make_ring(route)
         return Body(rows)
+
+    def _make_ring(self, route: _Outgoing) -> None:
+        """Give it places for packets, in turn. The kernel reads each until its consumer has it all.
+
+        Should one be written again before that, the digest fails, and the holders deliver.
+        """
+        if self._rings is None:
+            memory = SharedMemory.create()
+            self._rings = memory, Allocator(memory)
+        (memory, allocator), size = self._rings, route.packer.capacity
+        for _ in range(2 + min(route.max_behind, _IN_SOCKETS // size)):
+            route.offsets.append(allocator.take(size))
+        route.ring = cycle([(memory.view(at, size), (memory.file, at)) for at in route.offsets])
+
+    def _hang_up(self, connection: Connection) -> None:
+        connection.close()
+        if caller := self._callers.pop(connection, None):
+            for route in caller.routes.values():
+                self._drop(route)
+
+    def _drop(self, route: _Outgoing) -> None:
+        self.routes[route.output].remove(route)
+        if self._rings and route.offsets:
+            _, allocator = self._rings
+            for offset in route.offsets:
+                allocator.give_back(offset)
+            allocator.trim()
 
 
 @dataclass(slots=True)
 class _Incoming:
     table: SendTable
-    connection: Connection | None = None
+    lane: Lane | None = None
     life: int = 0
     dialled: float = -_REDIAL
     next: int | None = None
@@ -165,7 +217,6 @@ class DirectSource:
     def __init__(self, session: Session, coupling: Coupling, lanes: dict[int, SendTable]) -> None:
         self._session, self._poller, self._coupling = session, session.poller, coupling
         self._routes = {rank: _Incoming(table) for rank, table in lanes.items()}
-        self._by_connection: dict[Connection, _Incoming] = {}
         self._unread = self._kept_bytes = 0
 
     def connect(self, addresses: dict[int, tuple[int, str]]) -> None:
@@ -174,19 +225,25 @@ class DirectSource:
             if not address:  # That life is behind a fence.
                 continue
             route = self._routes[rank]
-            connected = route.connection is not None and not route.connection.closed
+            connected = route.lane is not None and not route.lane.connection.closed
             if life < route.life or (
                 life == route.life and (connected or now < route.dialled + _REDIAL)
             ):
                 continue
-            if route.connection:
-                self._hang_up(route.connection)
-            dialled = self._poller.dial(
-                address, self._receive, callee(coupling.producer, rank, life)
+            self._end(route)
+            route.life, route.dialled = life, now
+            route.lane = self._session.lanes.open(
+                address,
+                callee(coupling.producer, rank, life),
+                coupling,
+                Body.of(codec.encode(route.table)),
+                partial(self._receive, route),
+                partial(self._ended, route),
             )
-            route.connection, route.life, route.dialled = dialled, life, now
-            self._by_connection[dialled] = route
-            dialled.send(m.Lane(coupling), Body.of(codec.encode(route.table)))
+
+    def close(self) -> None:
+        for route in self._routes.values():
+            self._end(route)
 
     def await_rows(self, time: int, until: float) -> list[Buffer] | None:
         poller, rows = self._poller, []
@@ -215,12 +272,8 @@ class DirectSource:
             while packets and (first := min(packets)) <= time:
                 self._kept_bytes -= len(packets.pop(first))
 
-    def _receive(
-        self, connection: Connection, message: m.Message | None, body: Body | None
-    ) -> None:
-        if type(message) is not m.Packet:
-            return self._hang_up(connection)
-        route, spec = self._by_connection[connection], self._coupling.input
+    def _receive(self, route: _Incoming, message: m.Packet, body: Body | None) -> None:
+        spec = self._coupling.input
         route.next = message.time + spec.every
         if not body or message.time < self._unread or len(route.packets) > spec.max_behind:
             return
@@ -228,9 +281,12 @@ class DirectSource:
             self._kept_bytes += len(body.data) - len(route.packets.get(message.time, b""))
             route.packets[message.time] = body.data
 
-    def _hang_up(self, connection: Connection) -> None:
-        connection.close()
-        if route := self._by_connection.pop(connection, None):
-            route.connection = route.next = None
-            if connection.needs_second_call:
-                route.dialled = -_REDIAL
+    def _end(self, route: _Incoming) -> None:
+        if route.lane:
+            self._session.lanes.close(route.lane)
+        route.lane = route.next = None
+
+    def _ended(self, route: _Incoming, connection: Connection) -> None:
+        route.lane = route.next = None
+        if connection.needs_second_call:
+            route.dialled = -_REDIAL

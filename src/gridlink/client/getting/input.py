@@ -284,6 +284,8 @@ class Input:
 
     def _forget_schedule(self) -> None:
         """The read has other weights. As for a first get, the holders send its schedule."""
+        if self._direct is not None:
+            self._direct.close()
         self._served = self.assembler = self.source = self._direct = self.next_frame = None
         self._unconfirmed, self.layout = None, "bundles"
 
