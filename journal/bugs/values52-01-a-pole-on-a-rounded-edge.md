@@ -15,9 +15,10 @@ was negative, so the map did not fall back to great circles.
 
 **Cost.** Edges differ from OASIS's again, as in 0.6.0.
 
-**Not mended.** An arcsine in single precision may put a polar corner at 89.980°. The tester saw 262 cells off from such a grid with
-straight edges, and 22, with up to 527 for 280, with great circles, as in 0.6.0. `test_a_corner_that_an_arcsine_left_short_of_a_pole_is_covered_once`, in
-tests/known_issues/test_ties_and_seams.py, is an expected failure for that. It passes with the corner at 90°.
+**Corners short of the pole.** An arcsine in single precision may put a polar corner at 89.980°. The tester saw 262 cells off from such a grid with
+straight edges, and 22, with up to 527 for 280, with great circles. Now, if cells with a corner within 0.03° of a pole overlap by more than rounding, those
+corners are put on it (`oasis/planning/poles.py`). Moving them always would flatten the last row of a grid finer than 3 km. Sources that still overlap are
+refused. Targets are not, since a halo may overlap. Tests: `test_a_corner_that_an_arcsine_left_short_of_a_pole_is_covered_once` and the two after it.
 
 **Test.** `test_a_pole_on_an_edge_in_single_precision_is_not_covered_twice`, in tests/oasis/test_corners_by_a_pole.py. It was seen to
 fail with straight edges.

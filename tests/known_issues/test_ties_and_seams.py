@@ -6,7 +6,6 @@ import numpy as np
 
 from tests.known_issues.verdict import open_bug, promised
 from tests.oasis.jobs import Boxes
-from tests.oasis.test_corners_by_a_pole import cover
 from tests.oasis.test_weights_of_odd_grids import GLOBE, reduced, regrid, smooth
 
 __all__ = ["regrid"]
@@ -64,15 +63,3 @@ def test_scripr_takes_an_edge_of_one_latitude_for_a_parallel(regrid):
     (got,) = regrid(setting, source, target, np.array([0.0, 1]))
     assert 0.5 < got < 1.001
     promised(got > 0.999, got)
-
-
-@open_bug("values52/01")
-def test_a_corner_that_an_arcsine_left_short_of_a_pole_is_covered_once(regrid):
-    """Its longitude is round-off, and differs on the two sides of the grid's seam."""
-    source = Boxes("from", (0, 360, 12), (80, 90, 1))
-    is_polar = source.planes[6:10] == 90
-    source.planes[2:6] = np.where(is_polar, np.where(source.lon > 180, 90, 270), source.planes[2:6])
-    assert np.allclose(cover(regrid, source, 87, 90), 1)
-    source.planes[6:10][is_polar] = np.degrees(np.arcsin(1 - 2.0**-24))
-    got = cover(regrid, source, 87, 90)
-    promised(np.allclose(got, 1, atol=0.01), f"a cell is covered {got.max():.2f} times")

@@ -7,7 +7,7 @@ from gridlink.grids import polygons
 from gridlink.grids.arrays import Floats, Ints, dot, sums
 from gridlink.grids.cells import Cells
 from gridlink.oasis.entries import Scrip
-from gridlink.oasis.planning import bins
+from gridlink.oasis.planning import bins, poles
 from gridlink.oasis.planning.grid_files import FileGrid
 from gridlink.oasis.planning.maps import Links
 from gridlink.regrid import clipping, neighbours, separable, stencils
@@ -129,7 +129,7 @@ def _from_two_rows(source: FileGrid, target: FileGrid, cells: Ints) -> Links:
 
 
 def _conservative(scrip: Scrip, source: FileGrid, target: FileGrid) -> Links:
-    theirs, ours = source.cells.counted(), target.cells.unmasked()
+    theirs, ours = poles.mended(source, True).counted(), poles.mended(target, False).unmasked()
     overlaps = separable if theirs.rectilinear and ours.rectilinear else clipping
     rows = overlaps.conservative(theirs, ours, moments=scrip.second_order, rounding=0)
     row, place = rows.targets(), np.searchsorted(theirs.index, rows.sources)
