@@ -18,7 +18,7 @@ already changed over keeps a new run's values, and no longer warns.
 
 **Test.** `test_a_total_that_today_s_weights_would_lose_on_a_coast_is_kept`, on a run that 0.4.0 wrote.
 
-That of a run which 0.6.0 has changed over is an expected failure in tests/known_issues/test_blends_and_shares.py. Its folder is the
+A run which 0.6.0 has changed over must now [state `strays`](../stating-strays.md), and has a test in the same file. Its folder is the
 same, after one job under 0.6.0.
 
 **An attempt at that, not kept** ([the patch](../paths/back-to-the-plan-of-0-4-0.patch)). That folder still has 0.4.0's plan, so the input went back to it, and the expected failure

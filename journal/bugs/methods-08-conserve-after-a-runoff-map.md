@@ -30,7 +30,7 @@ extrapolates along a coast gets the integral that `conservative` would give, whi
 **Weighed.** Aiming at all the linked sources' integral. That is wrong for a regional or masked target, whose rim's
 sources are linked but mostly lie outside it.
 
-What is left has expected failures in tests/known_issues/test_blends_and_shares.py.
+The rule of 3% is gone, and what it left is ended: see [stating strays](../stating-strays.md).
 
 **An attempt at both, not kept** ([the patch](../paths/strays-by-the-runs-corners.patch)). The run's corners stood in for a map's, and a source was
 refused if more of it arrived than its targets cover. Both expected failures then passed, and so did the other tests of `conserve`. But two maps that move

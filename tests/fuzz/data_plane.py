@@ -47,7 +47,7 @@ def _sample(source, target, method="conservative", weight_by="", **settings):
 
 def _with_running_totals():
     """Each producer shard has rows of the source, and every target cell spans both shards."""
-    fields, source = {"f": FieldSpec(), "deep": FieldSpec(levels=2)}, globe(24, 8)
+    fields, source = {"f": FieldSpec(), "deep": FieldSpec(levels=2)}, globe(32, 8)
     rows = np.arange(source.size).reshape(source.shape)
     cells = [rows[rank // 2 :: 2, rank % 2 :: 2].ravel() for rank in range(4)]
     coupling, target = couple(fields, delivery="bundled"), globe(4, 2)

@@ -61,20 +61,21 @@ def test_a_cell_has_the_same_bits_whether_the_broker_or_the_rank_sums_it(setting
     [{}, {"normalize": "cell"}, {"reduce": "mean", "steps": 3}, {"reduce": "sum", "steps": 3}],
 )
 def test_a_sum_that_a_producer_shard_begins_has_the_same_bits(settings, holes, path):
-    """Each shard has rows of the source, and every target cell spans several shards."""
+    """Each shard has pairs of rows of the source, and every target cell spans several shards."""
     fields = {name: FIELDS[name] for name in ("deep", "holes", "share")}
     reads = {
         name: READS[name] for name in [*fields, "weighted"][: 3 if "reduce" in settings else 4]
     }
     coupling = couple(fields, reads, delivery="bundled", **settings)
     rows = np.arange(FINE.size).reshape(FINE.shape)
-    sources = [rows[rank // 2 :: 3, rank % 2 :: 2].ravel() for rank in range(6)]
+    bands = rows.reshape(12, 2, -1)
+    sources = [bands[rank // 2 :: 3, :, rank % 2 :: 2].ravel() for rank in range(6)]
     puts = [{name: put(step)[name] for name in fields} for step in range(settings.get("steps", 1))]
     for each in puts:
         each["deep"][0, ::97], each["deep"][1, ::89], each["deep"][2] = np.inf, np.nan, -0.0
         if holes != "everywhere":
-            each["holes"].mask[rows[1::3] if holes == "in one shard" else rows] = False
-            each["holes"].mask[rows[2::3]] = False
+            each["holes"].mask[bands[1::3] if holes == "in one shard" else rows] = False
+            each["holes"].mask[bands[2::3]] = False
 
     def exchange(**options):
         return Exchange(coupling, FINE, COARSE, sources, dealt(COARSE, 6, 2), (2, 3), **options)

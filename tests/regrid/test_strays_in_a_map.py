@@ -17,6 +17,7 @@ def test_a_map_keeps_a_rivers_sum_on_ranks_that_give_their_own_corners(start_run
         done = cli("weights", *files, "-o", tmp_path / f"{name}.nc", "--strays", "nearest", *more)
         assert done.returncode == 0, done.stderr
     inputs = {name: f'weights = "{tmp_path}/{name}.nc"' for name in maps}
+    inputs["near"] += '\nstrays = "drop"'
     output = 'fields.q = { units = "m3 s-1", extensive = true }'
     text = run_file(output, **inputs) + "[components.c]\nranks = 1\n[components.c.inputs.in]\n"
     run = start_run(text + 'from = "a.out"\nstrays = "nearest"')

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 
 import netCDF4
@@ -44,7 +45,12 @@ mapped = { X, lag = 10, weights = "map.nc" }
 strays = { X, lag = 10, strays = "nearest", normalize = "cell", budget = true }
 near = { X, lag = 10, strays = "nearest", strays_within = "4000km", normalize = "covered" }
 areas = { X, every = 30, reduce = "sum", areas = "model" }
-wind = { from = "ocean.out", lag = 10, fields = ["u", "v", "total"], vectors = [["u", "v"]] }
+[components.air.inputs.wind]
+from = "ocean.out"
+lag = 10
+fields = ["u", "v", "total"]
+vectors = [["u", "v"]]
+strays = "drop"
 [components.air.inputs.derived]
 from = "ocean.out"
 every = 30
@@ -161,8 +167,11 @@ def job(place, name, end, edited=False, options=()):
     run, found = place / "run", {}
     (place / "run.toml").write_text(text(name, edited))
     command("up", place / "run.toml", "--dir", run, "--brokers", 2, *options)
-    try:
+    with ExitStack() as stack:
+        stack.callback(command, "down", "--dir", run)
         models, watcher = _join(run, edited)
+        for link in (*models, watcher):
+            stack.enter_context(link)
         for t in range(models[0].restart_time, end, STEP):
             for link in models:
                 _put(link, t)
@@ -172,8 +181,6 @@ def job(place, name, end, edited=False, options=()):
                 link.checkpoint(t + STEP)
         for link in (*models, watcher):
             link.close()
-    finally:
-        command("down", "--dir", run)
     return found
 
 

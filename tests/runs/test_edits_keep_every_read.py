@@ -92,6 +92,7 @@ def folded(run, producer, rank, read):
 
 
 def rivers(**more):
+    more = {"strays": "drop"} | more
     text = pair({"ranks": 2, "checkpoint_every": 40}, {"checkpoint_every": 40}, lag=10, **more)
     return text.replace('units = "1"', 'units = "1", extensive = true')
 

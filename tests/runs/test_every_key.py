@@ -6,6 +6,7 @@ Never write an archive anew to make this pass: `every_key.py` says how to add on
 import numpy as np
 import pytest
 
+from gridlink import ConfigError
 from tests.runs import every_key, stored
 
 
@@ -17,3 +18,11 @@ def test_its_frames_are_those_of_the_release(name, tmp_path):
         assert found.keys() == {*expected}
         for key, planes in found.items():
             np.testing.assert_allclose(planes, expected[key], rtol=1e-13, err_msg=key)
+
+
+def test_its_total_at_a_coast_is_refused_unless_the_run_file_gains_strays(tmp_path, monkeypatch):
+    """The releases ran it without that key."""
+    stored.unpack(name := "every_key_0.7.0.tar.xz", tmp_path)
+    monkeypatch.setattr(every_key, "TEXT", every_key.TEXT.replace('strays = "drop"', ""))
+    with pytest.raises(ConfigError, match=r'air\.wind: "total" is extensive'):
+        every_key.job(tmp_path, name, every_key.END)

@@ -100,7 +100,8 @@ def test_a_total_counts_once_though_the_seams_sides_are_in_two_shards(story, gri
 
 
 def test_a_shard_of_a_large_cluster_is_told_of_the_one_across_the_seam():
-    coupling, grid = couple({"f": FieldSpec(extensive=True)}), GRIDS["polygons"]
+    coupling = couple({"f": FieldSpec(extensive=True)}, drops_strays=True)
+    grid = GRIDS["polygons"]
     spec = ComponentSpec(ranks=5, outputs={"out": coupling.output})
     fifths = {
         f"b{n}": footprint(spec, {n: register(spec, {"": grid}, {"": cells}, {})})

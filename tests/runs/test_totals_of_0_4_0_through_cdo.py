@@ -91,6 +91,17 @@ def test_a_total_that_today_s_weights_would_lose_on_a_coast_is_kept(start_run, t
     np.testing.assert_allclose(total(run.up(), 1), 8)
 
 
+@pytest.mark.parametrize("word", ["drop", "nearest"])
+def test_a_run_that_0_6_0_gave_weights_that_lose_it_must_state_strays(start_run, tmp_path, word):
+    run = resumed(start_run, tmp_path, "totals_to_a_coast_0.6.0.tar.gz").up()
+    with pytest.raises(ConfigError, match=r'"q" is extensive.*strays = "drop"'):
+        total(run, 2)
+    run.down()
+    kept = r"\g<0>, " if word == "drop" else ""
+    edit(run, re.sub(r'weights = ".*"', f'{kept}strays = "{word}"', run.file.read_text()))
+    assert total(run.up(), 2) == pytest.approx(8 if word == "nearest" else 7.646, abs=1e-3)
+
+
 def test_totals_through_a_map_of_cdo_with_no_coast_go_on(start_run, tmp_path):
     run = resumed(start_run, tmp_path, ARCHIVE)
     np.testing.assert_allclose(total(run.up(), 1), 8)

@@ -28,6 +28,7 @@ def release(age, method):
     revision, weights = vectors_and_totals.todays_revision() - age, weighting.weights
     with (
         patch.object(vectors_and_totals, "_REVISION", revision),
+        patch.object(vectors_and_totals, "_BOUNDED", revision),
         patch.object(weighting, "weights", lambda _, *cells, **how: weights(method, *cells, **how)),
     ):
         yield

@@ -9,7 +9,7 @@ import numpy as np
 from gridlink import Grid
 from gridlink.errors import ConfigError
 from gridlink.geometry import Bools, Floats
-from gridlink.spec import RunSpec, count_due
+from gridlink.spec import SCALARS, RunSpec, count_due
 from gridlink.util.wording import shown, suggestion
 
 MOST_CELLS = 1 << 28
@@ -20,12 +20,18 @@ _GLOBE = 0.0, 360.0, -90.0, 90.0
 
 
 def guest_inputs(
-    run: RunSpec, sources: Sequence[str], fields: Sequence[str], usual: int, **keys: str
+    run: RunSpec,
+    sources: Sequence[str],
+    fields: Sequence[str],
+    usual: int,
+    strays: str = "",
+    **keys: str,
 ) -> dict[str, dict[str, Any]]:
     """An input, on a grid of its own name, for each source that has any of the fields.
 
     Without sources, every output is one. The `keys` are an input's, where empty means the default;
     that of `every` is the least multiple of the output's period that is `usual` or more.
+    Only an input with totals on a grid takes `strays`.
     """
     outputs = {
         f"{producer}.{name}": output
@@ -55,6 +61,15 @@ def guest_inputs(
             every = count_due(output.every, 0, usual) * output.every
             inputs[name] = {"from": source, "fields": wanted, "grid": name, "every": every}
             inputs[name] |= {key: value for key, value in keys.items() if value}
+            others = [field for field in wanted if not output.fields[field].extensive]
+            if strays and others != wanted and output.grid != SCALARS:
+                if others and strays == "nearest":
+                    raise ConfigError(
+                        f'--strays nearest would also move "{others[0]}" of {source}, which is no '
+                        "total. Choose the totals with --fields, and leave the rest to another "
+                        "guest."
+                    )
+                inputs[name]["strays"] = strays
     return inputs
 
 

@@ -31,6 +31,9 @@ Sources = Annotated[
 ]
 Fields = Annotated[str, guest("Names, with commas.", "all")]
 Name = Annotated[str, guest("The guest's name in the run.", "guest_archiver or guest_viewer")]
+Strays = Annotated[
+    str, guest("drop or nearest, for totals on masked cells of --grid.", "refuse to lose them")
+]
 Region = Annotated[
     str,
     typer.Option(

@@ -6,6 +6,7 @@ import numpy as np
 
 from gridlink.config.coupling import Coupling
 from gridlink.plan.footprint import COARSE, Footprint, expand, reaches_anywhere
+from gridlink.plan.losses.question import may_lose
 from gridlink.plan.repeats import closes_seam
 
 
@@ -31,6 +32,7 @@ class Neighbours:
             compares = closes_seam(coupling) or coupling.input.conserves
             beside = consumers.under(consumers.cover(shard)) if compares else []
             needs_all = coupling.input.budget or coupling.input.strays != "drop"
+            needs_all = needs_all or may_lose(coupling)
             fellows = consumers.names if needs_all else beside
             found += [(coupling.consumer, [shard, *fellows]), (coupling.producer, senders)]
         return found

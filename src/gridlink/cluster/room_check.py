@@ -11,7 +11,7 @@ from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import ComponentSpec
 from gridlink.plan.summary import reads_kept
-from gridlink.plan.vectors_and_totals import todays_revision
+from gridlink.plan.vectors_and_totals import latest_revision
 from gridlink.wire.records import ComponentRecord
 
 log = logging.getLogger(__name__)
@@ -57,7 +57,7 @@ class RoomCheck:
         self._brokers.changed = True
         registration = "open" if shortage else "sealed"
         inputs = (each for each in self._view.couplings.values() if each.consumer == component)
-        revision = todays_revision(*inputs)
+        revision = latest_revision(*inputs)
         self._change(component, registration=registration, fault=shortage, revision=revision)
 
     def guest_shortage(self, name: str, spec: ComponentSpec) -> str:

@@ -73,7 +73,7 @@ def read_input(
         delivery=table.choice("delivery", ("auto", "direct", "bundled"), "auto"),
         strays_within=table.read("strays_within", distance, 0.0) or UNSET,
         spread=table.read("spread", distance, 0.0) or UNSET,
-        drops_strays=table.values.get("strays") == "drop" or UNSET,
+        drops_strays=table.text("strays", "").lower() == "drop" or UNSET,
     )
     if isinstance(spec.lag, Months) and not isinstance(spec.every, Months):
         table.fail(

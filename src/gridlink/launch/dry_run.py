@@ -14,6 +14,8 @@ from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.plan import planner
 from gridlink.plan.footprint import diameters, footprint, may_need
+from gridlink.plan.loss_search import refuse_losses
+from gridlink.plan.losses.question import may_lose
 from gridlink.plan.registration import Registration, grid_label, register
 from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
@@ -25,6 +27,7 @@ class _Component:
     def __init__(self, spec: ComponentSpec, homes: list[str]) -> None:
         """`homes` has each rank's broker."""
         grids = {name: Grid.from_file(g.file, **g.options) for name, g in spec.grids.items()}
+        self.grids = grids
         runs = {n: np.array_split(np.flatnonzero(g.mask), spec.ranks) for n, g in grids.items()}
         self.shards: dict[str, dict[int, Registration]] = {}
         for rank, home in enumerate(homes):
@@ -82,6 +85,12 @@ def _unnamed_grids(spec: ComponentSpec) -> list[str]:
 
 def _schedules(coupling: Coupling, components: Mapping[str, _Component]) -> Iterator[ShardSchedule]:
     producer, consumer = components[coupling.producer], components[coupling.consumer]
+    if may_lose(coupling):
+        source, target = producer.grids[coupling.output.grid], consumer.grids[coupling.input.grid]
+        try:
+            refuse_losses(coupling, source.cells(), target.cells())
+        except ConfigError as error:
+            raise ConfigError(f"input {coupling.key}: {error}") from None
     sizes = diameters(coupling, producer.footprints, consumer.footprints)
     everyone = {rank: each for ranks in consumer.shards.values() for rank, each in ranks.items()}
     everyone = dict(surroundings.with_cells(coupling, everyone, []))

@@ -11,6 +11,7 @@ from gridlink.errors import ConfigError
 from gridlink.launch import locks, map_digests
 from gridlink.launch.edits.draft import Joins
 from gridlink.launch.edits.earlier_states import to_edit
+from gridlink.launch.edits.first_strays import with_first_strays
 from gridlink.launch.edits.handover import edit_of, refuse_earlier_carryovers
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.resume import resumed
@@ -23,9 +24,11 @@ def preview(run: RunSpec, folder: RunFolder, remask: bool = False) -> Iterator[s
         raise ConfigError(f"A change was interrupted in {folder.path}. `gridlink up` ends it.")
     stored = folder.manifest().run
     yield from refuse_unheeded(run.components, stored.components)
+    settled = stored
     if folder.store_file.exists():
         refuse_earlier_carryovers(run, folder)
-    settings, edits = differences(stored, with_settings(stored, run)), other_edits(stored, run)
+        settled = with_first_strays(stored, run, folder)
+    settings, edits = differences(stored, with_settings(settled, run)), other_edits(settled, run)
     edits += map_digests.in_words(map_digests.rewritten(run, folder))
     edits += ["masks may change"] * remask
     if not (settings or edits):

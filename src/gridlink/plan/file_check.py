@@ -11,6 +11,8 @@ from gridlink.config.spec import SCALARS, RunSpec, Vectors
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.plan.field_groups import planes_of, width_of
+from gridlink.plan.loss_search import refuse_losses
+from gridlink.plan.losses.question import may_lose, totals_of
 from gridlink.plan.summary import reads_kept, storage_advice
 from gridlink.plan.vectors_and_totals import lone_components, refuse_doubts, undeclared
 from gridlink.regrid import mapfile
@@ -35,8 +37,11 @@ def check_files(run: RunSpec) -> Iterator[str]:
         yield f"{_key(place)}: vectors {listed} lie {_axes(grids.get(place))}"
     for coupling in couplings(run.components).values():
         origin = grids.get((coupling.producer, coupling.output.grid))
+        goal = grids.get((coupling.consumer, coupling.input.grid))
         with _about(key := f"components.{coupling.consumer}.inputs.{coupling.name}"):
-            notes = [*_notes(coupling, origin, grids.get((coupling.consumer, coupling.input.grid)))]
+            notes = [*_notes(coupling, origin, goal)]
+            if origin is not None and goal is not None and may_lose(coupling):
+                refuse_losses(coupling, origin.cells(), goal.cells())
         yield from (f"{key}: {note}" for note in notes)
     yield from _kept_steps(run, grids)
 
@@ -106,6 +111,8 @@ def _notes(coupling: Coupling, source: Grid | None, target: Grid | None) -> Iter
     if source is None or target is None:
         for name in amounts:
             yield f'"{name}" must say extensive = true or false, unless both grids are the same.'
+        for name in totals_of(coupling)[:1] if may_lose(coupling) else ():
+            yield f'"{name}" needs `strays` if any of its cells lie on masked cells of the reader.'
         for name, other in lone:
             lack = (
                 f'is read without "{other}"' if other else "is neither a magnitude nor in vectors"

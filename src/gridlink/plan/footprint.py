@@ -11,6 +11,7 @@ from gridlink.config.spec import ComponentSpec
 from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
 from gridlink.plan.codec import inflate
+from gridlink.plan.losses.question import may_lose
 from gridlink.plan.pieces import piece_size
 from gridlink.plan.registration import LocalCells, Registration, Tally, grid_label, squeeze
 
@@ -192,13 +193,17 @@ def diameters(
 
 
 def reaches_anywhere(coupling: Coupling) -> bool:
-    """Whether it takes all the producer's footprints to know how far the input reaches."""
+    """Whether it takes all the producer's footprints to know how far the input reaches.
+
+    An input that `may_lose` looks under masked cells too, and may yet be given `strays`.
+    """
     read = coupling.input
     return bool(
         read.weights
         or read.budget
         or read.strays == "nearest"
         or read.fills_nearest
+        or may_lose(coupling)
         or any(field.method != "conservative" for field in read.fields.values())
     )
 

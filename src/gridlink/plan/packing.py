@@ -23,7 +23,7 @@ class Packer:
     def __init__(self, coupling: Coupling, table: SendTable, of_rows: bool = False) -> None:
         """With `of_rows`, each source is not a piece but rows: one block for each field group."""
         self._routes = list(zip(field_groups(coupling), table.routes, strict=True))
-        self._of_rows = of_rows
+        self._of_rows, self._unbounded = of_rows, table.unbounded
         self.bytes_read = sum(
             s.row_bytes * len(route.operator.sources) for s, route in self._routes
         )
@@ -43,7 +43,7 @@ class Packer:
             route.operator.compile(
                 route.sizes,
                 field_group.passing if self._of_rows else field_group.packing,
-                field_group.arithmetic,
+                field_group.arithmetic.of_plan(self._unbounded),
                 route.unfinished,
             )
             for field_group, route in self._routes
@@ -143,6 +143,5 @@ class Unpacker:
         field_group, found = self._field_groups[k], _gathering(self._schedule, rank, k)
         size = self._schedule.parts[rank].finishes[k].size
         operator, begun = found.through(SparseOperator.moving(np.arange(size)))
-        return operator.compile(
-            found.sizes, field_group.passing, field_group.arithmetic, begun=begun
-        )
+        arithmetic = field_group.arithmetic.of_plan(self._schedule.parts[rank].unbounded)
+        return operator.compile(found.sizes, field_group.passing, arithmetic, begun=begun)

@@ -5,9 +5,10 @@ A consumer rank's *inbox* is its rows in order of producer shard and rank: the s
 they come as one packet from each lane or as one delivery from its broker.
 """
 
+from collections.abc import Mapping
 from enum import IntEnum
 from functools import cached_property
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec import Struct, field
@@ -17,6 +18,8 @@ from numpy.typing import NDArray
 from gridlink.grids.arrays import Bools, Floats, Ints, starts_of
 from gridlink.regrid.sparse_operator import Index, SparseOperator
 from gridlink.regrid.stages import Stages
+
+_Key = TypeVar("_Key")
 
 
 class Route(Struct, frozen=True, eq=False, omit_defaults=True):
@@ -56,6 +59,8 @@ class SendTable(Struct, frozen=True, eq=False, omit_defaults=True):
     """For each consumer rank and field group, its rows of the route."""
     blank: tuple[int, ...] = ()
     """The budgets' routes that the producer shard is to fill in. They will read every row."""
+    unbounded: bool = False
+    """As in `Part`."""
 
 
 class AssemblyPlan(Struct, frozen=True, eq=False):
@@ -91,6 +96,8 @@ class Part(Struct, frozen=True, eq=False, omit_defaults=True):
     """What is wrong with the weights of an input that an earlier release began."""
     plain_bearings: bool = False
     """Its reads are those of a release that blended directions as numbers. Loading sets it."""
+    unbounded: bool = False
+    """Its reads are those of a release whose round-off could pass a bound. Loading sets it."""
 
 
 class Gathering(Struct, frozen=True, eq=False):
@@ -203,6 +210,22 @@ class ShardSchedule(Struct, frozen=True, eq=False, dict=True, omit_defaults=True
     def with_plain_bearings(self) -> "ShardSchedule":
         parts = {rank: replace(part, plain_bearings=True) for rank, part in self.parts.items()}
         return replace(self, parts=parts)
+
+    def without_bounds(self) -> "ShardSchedule":
+        def marked(tables: Mapping[_Key, SendTable]) -> dict[_Key, SendTable]:
+            return {key: replace(table, unbounded=True) for key, table in tables.items()}
+
+        parts = {
+            r: replace(p, lanes=marked(p.lanes), unbounded=True) for r, p in self.parts.items()
+        }
+        return replace(self, tables=marked(self.tables), parts=parts)
+
+    @property
+    def has_sums(self) -> bool:
+        """Whether any cell may have several sources."""
+        operators = [route.operator for table in self.tables.values() for route in table.routes]
+        operators += [finish.operator for part in self.parts.values() for finish in part.finishes]
+        return bool(self.workers) or any((np.diff(each.starts) > 1).any() for each in operators)
 
     @cached_property
     def senders(self) -> dict[int, tuple[str, ...]]:

@@ -11,7 +11,7 @@ from gridlink.config.bearings import bearings
 from gridlink.config.coupling import Coupling
 from gridlink.config.expressions import Term, operands, parse
 from gridlink.config.measures import is_amount
-from gridlink.config.spec import Vectors
+from gridlink.config.spec import SCALARS, Vectors
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import dot, locate, unit
 from gridlink.grids.cells import Cells
@@ -21,9 +21,14 @@ from gridlink.regrid.rows import Rows
 _ALIKE = 1e-6
 """How far copies of one cell may differ: in relative area, and in radians."""
 _REVISION = 3
-"""Raise it past `_OF_BLENDS` when a release gives any input other weights."""
+"""Raise it past `_BOUNDED` when a release gives any input other weights."""
 _OF_BLENDS = 4
 """It changed directions, and the shares of a merge's maps. Other inputs keep their plans."""
+_BOUNDED = 5
+"""It keeps round-off from taking a mean or a merge's fraction past its bounds.
+
+That changes the kernel's arithmetic and no weight, so it has no plans of its own.
+"""
 
 T = TypeVar("T")
 
@@ -92,6 +97,22 @@ def todays_revision(*couplings: Coupling) -> int:
         if (each.input.weights and each.input.merge_begins is not UNSET) or bearings(each):
             return max(_REVISION, _OF_BLENDS)
     return _REVISION
+
+
+def bounded_revision() -> int:
+    return _BOUNDED
+
+
+def latest_revision(*couplings: Coupling) -> int:
+    """What this release notes of a component or shard that has these inputs."""
+    return max(todays_revision(*couplings), _BOUNDED)
+
+
+def has_bounds(coupling: Coupling) -> bool:
+    """Whether `bounded_revision` may change any bit of the input's reads."""
+    read = coupling.input
+    is_mean = read.normalize == "covered" and read.grid != SCALARS
+    return is_mean or read.merge_begins is not UNSET
 
 
 def has_plain_bearings(coupling: Coupling, revision: int) -> bool:

@@ -22,6 +22,7 @@ def compile(
     by_cell: bool,
     total: bool,
     extreme: bool,
+    bounded: bool,
     /,
 ) -> object: ...
 def combine(program: object, blocks: list[_Array], /) -> _Array: ...

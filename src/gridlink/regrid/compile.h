@@ -89,6 +89,26 @@ static bool is_whole_block(const Program *program) {
     return true;
 }
 
+/* The two rows after an unfinished sum must be free, and a begun one must read two more. */
+static bool has_room_for_ranges(const Program *program, size_t sum) {
+    if (!program->bounded) return true;
+    int32_t to = program->sum_to[sum], terms = program->sum_start[sum + 1] - program->sum_start[sum];
+    if (is_begun(program, sum) && terms < 3) return false;
+    return !is_unfinished(program, sum) ||
+           (to < program->rows - 2 && program->blank[to + 1] && program->blank[to + 2]);
+}
+
+/* For `may_overshoot`. A mean of n terms errs by under 2n + 6 times 2^-53, and this allows four
+ * times that. A running total does not say how many terms it has, so it is allowed 2^26. */
+static double margin_of(const Program *program, size_t sum) {
+    int32_t first = program->sum_start[sum], terms = program->sum_start[sum + 1] - first;
+    for (int32_t k = first; k < first + terms; k++)
+        if (program->weight[k] < 0) return NAN;
+    if (is_unfinished(program, sum)) return NAN;
+    if (terms == 1 && program->weight[first] == 1) return NAN; /* It is that term, to the bit. */
+    return ((is_begun(program, sum) ? 0x1p26 : 0) + terms + 4) * 0x1p-50 / program->weight[first];
+}
+
 enum { SIZES, PICKS, MOVE_TO, MOVE_FROM, SUM_TO, SUM_START, SUM_FROM, WEIGHTS, UNFINISHED, BEGUN, ARRAYS };
 
 /* Checks every index once, so that running the program needs no checks. */
@@ -99,6 +119,7 @@ static bool compile_program(Program *program, const Py_buffer *arrays) {
         if (arrays[k].len && (uintptr_t)arrays[k].buf % 4) return refuse("a route is not aligned");
     if (program->rows < 0 || program->steps < 1) return refuse("a route has a negative size");
     program->moves = arrays[MOVE_TO].len / 4;
+    program->bounded &= !program->by_cell;
     int64_t *starts;
     if (!(program->sizes = keep_array(program, arrays + SIZES, 4, &program->blocks)) ||
         !(program->picks = keep_array(program, arrays + PICKS, sizeof(Pick), &program->planes)) ||
@@ -110,7 +131,8 @@ static bool compile_program(Program *program, const Py_buffer *arrays) {
         !(program->move = borrow(memory, program->moves * sizeof(Move))) ||
         !(program->term = borrow(memory, terms * sizeof(Place))) ||
         !(program->whole = borrow(memory, program->sums * sizeof(double))) ||
-        !(program->divisor = borrow(memory, program->sums * sizeof(double))) ||
+        !(program->divisor = borrow(memory, program->sums * sizeof(Divisors))) ||
+        !(program->margin = borrow(memory, program->sums * sizeof(double))) ||
         !(program->blank = borrow(memory, program->rows)) ||
         !(starts = borrow(memory, (program->blocks + 1) * sizeof(int64_t))))
         return false;
@@ -148,8 +170,11 @@ static bool compile_program(Program *program, const Py_buffer *arrays) {
         if (program->sum_start[sum] >= program->sum_start[sum + 1]) return refuse("a sum has no terms");
         if (!claim_row(program, program->sum_to[sum])) return false;
     }
-    for (size_t sum = 0; sum < program->sums; sum++)
+    for (size_t sum = 0; sum < program->sums; sum++) {
+        if (!has_room_for_ranges(program, sum)) return refuse("a running total lacks its range");
         program->divisor[sum] = weigh_sum(program, sum, NULL, NULL, program->whole + sum);
+        program->margin[sum] = margin_of(program, sum);
+    }
     program->whole_block = is_whole_block(program);
     program->sources = starts[program->blocks];
     size_t row_bytes = 0;

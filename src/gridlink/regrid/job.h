@@ -7,7 +7,7 @@ typedef struct {
     Program *program;
     Block *blocks, result;
     uint32_t *first; /* the first plane of each of the result's masks */
-    double *divisors;
+    Divisors *divisors;
     void *scratch;
     size_t made; /* planes of the result */
     bool blanks; /* missing cells get their NaN as they are made */
@@ -46,7 +46,7 @@ static bool prepare_job(Job *job) {
     }
     job->first = keys + program->planes * blocks;
     if (!share_masks(job->arena, &job->result, keys, blocks, job->first)) return false;
-    job->divisors = borrow(job->arena, job->result.head.masks * program->sums * sizeof(double));
+    job->divisors = borrow(job->arena, job->result.head.masks * program->sums * sizeof(Divisors));
     return job->divisors != NULL;
 }
 

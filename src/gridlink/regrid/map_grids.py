@@ -96,14 +96,6 @@ def areas_of(file: File, side: Side) -> Floats | None:
     return polygons.measure(lon, lat).area
 
 
-def drawn(file: File, side: Side, wanted: Ints, like: Cells) -> Cells:
-    """These cells by the map's corners, with edges of the kind that `like` has."""
-    lon, lat = (_degrees(file, name, math.prod(like.shape), wanted) for name in side.corners)
-    polygons.tidy(lon, lat)
-    mask = np.ones(len(wanted), bool)
-    return Cells(shape=like.shape, index=wanted, mask=mask, lon=lon, lat=lat, parallels=like.boxed)
-
-
 def coincide(file: File, side: Side, cells: int) -> Bools:
     """For each cell: has an earlier one the same centre?"""
     if side.centres[0] not in file:

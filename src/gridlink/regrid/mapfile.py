@@ -16,7 +16,6 @@ from numpy.typing import NDArray
 
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate, spread, sums
 from gridlink.grids.cells import Cells
-from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.files.netcdf import MAX_VALUES, File, open_file
 from gridlink.regrid.map_checks import REMAKE, other_method, refuse_double_counts, refuse_far_links
 from gridlink.regrid.map_grids import (
@@ -24,7 +23,6 @@ from gridlink.regrid.map_grids import (
     areas_of,
     check_grid,
     coincide,
-    drawn,
     has_places,
     lie_apart,
     lie_elsewhere,
@@ -34,7 +32,6 @@ from gridlink.regrid.map_grids import (
 )
 from gridlink.regrid.overlaps import TWICE
 from gridlink.regrid.rows import Rows, collect
-from gridlink.regrid.strays import uncovered
 from gridlink.regrid.union import covered_once
 from gridlink.regrid.weights import weights
 from gridlink.util.file_versions import Version, file_version
@@ -48,8 +45,6 @@ _ROUNDING = 1e-14
 """A negative weight that is no larger than this stands for 0."""
 _SLIVER = 1e-3
 """So does one no larger than this, in a row that sums to no more than 0, as at SCRIP's poles."""
-_OTHER_EDGES = 0.03
-"""The most of a cell that a map may add by its own errors, besides the bulges of edges."""
 _WHOLE = 1e-6
 """A source is delivered whole if it is to within this, as by weights in single precision."""
 _ABSURD = 1e100
@@ -357,63 +352,73 @@ def why_routing(path: str | os.PathLike[str]) -> str:
         return "links places that lie apart, as land and sea do" * lie_elsewhere(file, *linked)
 
 
-def refuse_moved(
-    path: str | os.PathLike[str], rows: Rows, source: Cells, target: Cells, excess: Floats
-) -> None:
-    """For `conserve`. `excess` is how much more of each target it covers than the sources do."""
-    if excess.max(initial=0) <= _OTHER_EDGES:
-        return
-    theirs = np.zeros(len(target))
-    np.maximum.at(theirs, rows.targets(), _bulges(source)[locate(source.index, rows.sources)[0]])
-    strip = (theirs + _bulges(target)) * np.radians(target.diameters())
-    moved = excess[(excess > _OTHER_EDGES) & ((excess - _OTHER_EDGES) * target.area() > strip)]
+def keeps_totals(path: str | os.PathLike[str]) -> bool:
+    """Whether it delivers no source more than once, as an extensive field needs."""
     with open_file(path) as file:
-        if _says_conservative(file) and len(moved):
-            raise file.error(
-                f"this map covers {moved.max():.0%} more of a cell than its sources overlap, and "
-                "`conserve` would delete what it moves there. Remove `conserve`."
-            )
+        return _adds_totals(file) or not _why_unconserving(file)
 
 
-def refuse_strays(path: str | os.PathLike[str], suspects: Cells, target: Cells) -> None:
-    """For `conserve`. The map brings more of these sources to `target` than overlaps it.
+def may_move_flux(path: str | os.PathLike[str]) -> bool:
+    """Whether it conserves at first order, by weights that may hold strays.
 
-    No error of a map delivers exactly all of a source that lies partly on none of its targets.
-    So this needs no allowance for errors, however small a share of a target it is that moves.
+    The name of a method does not rule that out: CESM's runoff maps say "nearest neighbor". CDO's
+    maps and OASIS's `FRACNNEI` move nothing, since their fractions are computed again.
     """
-    if not len(suspects):
-        return
+    if interpolates(path) or needs_negatives(path) or misstates_overlaps(path):
+        return False
     with open_file(path) as file:
-        side = side_of(file, "target")
-        if _is_by_cdo(file) or side.corners[0] not in file or (share := _delivered(file)) is None:
-            return  # CDO's areas make every source seem whole, and it moves none.
-        is_whole = abs(share - 1) < _WHOLE
-        if other_method(file) and not is_whole[share != 0].all():
-            return  # An interpolation delivers some whole by chance.
-        if not len(suspects := suspects.take(is_whole[suspects.index])):
-            return
-        links = _links(file, target=math.prod(target.shape), source=len(share))
-        pairs = (np.stack(cells) for _, *cells in links)
-        row, column = np.hstack([each[:, np.isin(each[1], suspects.index)] for each in pairs])
-        linked, theirs = drawn(file, side, distinct(row), target), np.zeros(len(suspects))
-        bulges = _bulges(linked)[locate(linked.index, row)[0]]
-        np.maximum.at(theirs, locate(suspects.index, column)[0], bulges)
-        width = theirs + _bulges(suspects) + np.radians(SINGLE_PRECISION)
-        strips = 2 * width * np.radians(suspects.diameters())
-        for cell in suspects.index[uncovered(suspects, linked.counted()) > strips][:1]:
-            raise file.error(
-                f"this map delivers all of source cell {cell}, though its targets do not cover it, "
-                "and `conserve` would delete what it moves there. Remove `conserve`."
-            )
+        share = None if _says_conservative(file) else _delivered(file)
+        return share is None or bool(share.max() <= 1 + TWICE)
 
 
-def _bulges(cells: Cells) -> Floats:
-    """In radians, how far an edge as a great circle may lie from that edge as a parallel."""
-    lon, lat = (np.radians(np.nan_to_num(each)) for each in cells.corner_degrees())
-    half = (np.roll(lon, 1, axis=1) - lon) / 2
-    lat = np.maximum(abs(lat), abs(np.roll(lat, 1, axis=1)))
-    top = np.arctan2(np.sin(lat), np.cos(lat) * abs(np.cos(half)))
-    return np.asarray((top - lat).max(axis=1, initial=0))
+def unmasked_targets(path: str | os.PathLike[str], target: Cells) -> Bools:
+    """For each of these cells, whether the map leaves it unmasked."""
+    with open_file(path) as file:
+        check_grid(file, side_of(file, "target"), target)
+        return _is_unmasked(file, "target", target)
+
+
+def links_of(
+    path: str | os.PathLike[str], role: str, cells: Cells, targets: tuple[int, ...] = ()
+) -> tuple[Ints, Ints, Floats]:
+    """The links that have one of these cells on that side: their targets, sources and weights.
+
+    If the cells are sources, `targets` is the shape of the target grid.
+    """
+    with open_file(path) as file:
+        if role == "source":
+            check_grid(file, side_of(file, "source"), cells)
+        return _links_of(file, role, cells.index, math.prod(targets or cells.shape))
+
+
+def _links_of(file: File, role: str, index: Ints, targets: int) -> tuple[Ints, Ints, Floats]:
+    kept = [(index[:0], index[:0], np.zeros(0))]
+    for weight, row, column in _links(file, target=targets, source=math.inf):
+        own = locate(index, row if role == "target" else column)[1]
+        kept.append((row[own], column[own], weight[own]))
+    row, column, weight = map(np.concatenate, zip(*kept, strict=True))
+    return row, column, weight * _rescaling(file, side_of(file, "target"), targets, row)
+
+
+def shares_delivered(
+    path: str | os.PathLike[str], source: Cells, targets: tuple[int, ...], masked: Ints
+) -> Floats | None:
+    """The share of each source's total that the map hands to targets other than the `masked`.
+
+    It is None if totals go by the grids' own overlaps, or the map has no areas to tell by.
+    """
+    if misstates_overlaps(path) or needs_negatives(path):
+        return None
+    with open_file(path) as file:
+        check_grid(file, side_of(file, "source"), source)
+        row, column, weight = _links_of(file, "source", source.index, math.prod(targets))
+        if not _adds_totals(file):
+            theirs, ours = (areas_of(file, side_of(file, role)) for role in ("source", "target"))
+            if theirs is None or ours is None:
+                return None
+            weight = weight * ours[row] / np.where(theirs > 0, theirs, np.inf)[column]
+    weight[np.isin(row, masked)] = 0
+    return sums(np.searchsorted(source.index, column), weight, len(source))
 
 
 def conserved_areas(

@@ -3,6 +3,10 @@
  * A row is either moved as it is, or is a weighted sum in the order given, divided once. Producers,
  * brokers and consumers all run this one kernel, so a cell has the same bits wherever it is summed.
  * One program may leave a sum unfinished, as its running total and count, for another to go on from.
+ *
+ * Round-off can take a mean just past all its terms, as from 100 to 100.00000000000003. A `bounded`
+ * program moves such a mean back to the nearest term. So that the program which ends a sum can do
+ * that, the least and the greatest term of a running total follow it, in the next two rows.
  */
 #include <math.h>
 
@@ -14,6 +18,7 @@ typedef struct { int32_t block, row; } Place;
 typedef struct { int32_t to; Place from; } Move;
 typedef struct { int32_t to, length; Place from; } Run;
 typedef struct { int32_t source, width_in, width_out; } Pick;
+typedef struct { double sum, first; } Divisors; /* of a sum, and of its first term by itself */
 
 typedef struct {
     Arena memory;
@@ -21,6 +26,7 @@ typedef struct {
     int by_cell; /* divide by the whole cell, not by its valid part */
     int total;   /* a sum over the window, not a mean */
     int extreme; /* values are minima or maxima, so a row counts once however often it was valid */
+    int bounded; /* a sum with no negative weights stays within the range of its valid terms */
     int whole_block; /* the result would be the only source, or the first planes of it */
     int large;       /* the result is too large to stay in cache */
     size_t blocks, planes, moves, runs, sums, gaps, sources;
@@ -31,7 +37,9 @@ typedef struct {
     int32_t *sum_to, *sum_start;
     Place *term;
     double *weight;
-    double *whole, *divisor; /* of each sum, when all its terms are valid throughout */
+    double *whole;           /* the count of each sum, when all its terms are valid throughout */
+    Divisors *divisor;       /* likewise */
+    double *margin;          /* of each sum: see `may_overshoot`. It is NaN if the sum has no bound */
     uint8_t *unfinished;     /* of each sum, or NULL if none is */
     double *begun;           /* of each sum that goes on from a total, that total's whole count */
     Run *gap;                /* rows that nothing is written to */
@@ -43,16 +51,31 @@ INLINE bool is_unfinished(const Program *program, size_t sum) {
     return program->unfinished && program->unfinished[sum];
 }
 
-/* The divisor and the count of one sum. `masks` has one entry for each block. */
-INLINE double weigh_sum(const Program *program, size_t sum, const Block *blocks,
-                        const char *const *masks, double *valid) {
+INLINE bool is_begun(const Program *program, size_t sum) {
+    return program->begun && !isnan(program->begun[sum]);
+}
+
+/* How many rows a running total takes: with its range, or without. */
+INLINE int rows_of_a_total(const Program *program) { return program->bounded ? 3 : 1; }
+
+/* What turns a term with this count into the value that its cell would get from it alone. */
+INLINE double own_divisor(const Program *program, double count) {
+    return program->extreme ? count != 0 : program->total ? count / program->steps : count;
+}
+
+/* The divisors and the count of one sum. `masks` has one entry for each block. */
+INLINE Divisors weigh_sum(const Program *program, size_t sum, const Block *blocks,
+                          const char *const *masks, double *valid) {
     double counted = 0, present = 0;
     int32_t k = program->sum_start[sum];
-    if (program->begun && !isnan(program->begun[sum])) {
-        Place from = program->term[k++];
-        const char *mask = masks ? masks[from.block] : NULL;
-        counted = mask ? count_at(blocks + from.block, mask, from.row) : program->begun[sum];
+    const Place lead = program->term[k];
+    const char *mask = masks ? masks[lead.block] : NULL;
+    double first = mask ? count_at(blocks + lead.block, mask, lead.row) : program->steps;
+    if (is_begun(program, sum)) {
+        counted = first = mask ? first : program->begun[sum];
+        k += rows_of_a_total(program);
     }
+    first = own_divisor(program, first);
     for (; k < program->sum_start[sum + 1]; k++) {
         Place from = program->term[k];
         double count = masks ? count_at(blocks + from.block, masks[from.block], from.row)
@@ -61,15 +84,15 @@ INLINE double weigh_sum(const Program *program, size_t sum, const Block *blocks,
         if (program->extreme) present += count ? program->weight[k] : 0;
     }
     *valid = counted;
-    if (counted == 0 || is_unfinished(program, sum)) return 1;
-    if (program->extreme) return program->by_cell ? 1 : present;
+    if (counted == 0 || is_unfinished(program, sum)) return (Divisors){1, first};
+    if (program->extreme) return (Divisors){program->by_cell ? 1 : present, first};
     double divisor = program->by_cell ? program->steps : counted;
-    return program->total ? divisor / program->steps : divisor;
+    return (Divisors){program->total ? divisor / program->steps : divisor, first};
 }
 
 /* Makes one mask of the result. A summed row's count is scaled so that `steps` means all valid. */
 static void run_mask(const Program *program, const Block *blocks, const char *const *masks,
-                     double *counts, double *divisors) {
+                     double *counts, Divisors *divisors) {
     for (const Run *gap = program->gap; gap < program->gap + program->gaps; gap++)
         memset(counts + gap->to, 0, gap->length * sizeof(double));
     for (const Run *run = program->run; run < program->run + program->runs; run++)
@@ -99,12 +122,92 @@ typedef struct {
     const char *(*in)[BATCH]; /* for each block */
     char *stage;
     char *out[BATCH];
-    const double *divisor[BATCH];
+    const Divisors *divisor[BATCH];
+    bool one_mask; /* whether all its planes are valid alike */
 } Batch;
 
+#define EACH(value) ((Lanes){value(0), value(1), value(2), value(3)})
+#define SAME(value) ((Lanes){value, value, value, value})
+#define CHOOSE(flags, yes, no) ((Lanes)(((Flags)(yes) & (flags)) | ((Flags)(no) & ~(flags))))
+#define MAGNITUDE(lanes) ((Lanes)((Flags)(lanes) & INT64_MAX))
+
+/* A mean can only lie past all its terms if each of them is within round-off of it. So the first
+ * term usually shows that it does not, and spares the search for the range. `margin` is that
+ * round-off, relative to what was `added`, over the first term's weight. */
+INLINE bool may_overshoot(const Lanes *mean, const Lanes *first, const Lanes *own,
+                          const Lanes *added, double margin) {
+    typedef int64_t Half __attribute__((vector_size(sizeof(Flags) / 2)));
+    const union { Flags all; Half half[2]; } near = {MAGNITUDE(*first - *mean * *own) < MAGNITUDE(*added) * margin};
+    const Half either = near.half[0] | near.half[1];
+    return either[0] | either[1];
+}
+
+/* The divisor of one term by itself, in one of a batch's planes. It is 0 if the term is invalid. */
+INLINE double divisor_at(const Program *program, const Batch *batch, int p, Place term) {
+    const Block *block = batch->blocks + term.block;
+    const Plane *plane = block->planes + batch->picks[p < batch->planes ? p : 0].source;
+    return own_divisor(program, count_at(block, mask_of(block, plane->mask), term.row));
+}
+
+/* The least and the greatest of a sum's valid terms, each as its cell would get it alone. */
+INLINE void find_range(const Program *program, const Batch *batch, size_t sum, int width,
+                       Lanes *least, Lanes *greatest) {
+    const Place *term = program->term + program->sum_start[sum];
+    const Place *end = program->term + program->sum_start[sum + 1];
+    const bool all_valid = batch->one_mask && batch->divisor[0] == program->divisor;
+    const double whole = own_divisor(program, program->steps);
+    Lanes low = SAME(INFINITY), high = SAME(-INFINITY);
+#define VALUE(p) load(batch->in[term->block][p], term->row, width)
+#define DIVISOR(p) divisor_at(program, batch, p, *term)
+    if (is_begun(program, sum)) {
+        term++, low = EACH(VALUE);
+        term++, high = EACH(VALUE);
+        term++;
+    }
+    for (; term < end; term++) {
+        Lanes value = EACH(VALUE);
+        if (batch->one_mask) {
+            const double own = all_valid ? whole : DIVISOR(0);
+            if (own == 0) continue;
+            if (own != 1) value /= own;
+        } else {
+            const Lanes own = EACH(DIVISOR);
+            value = CHOOSE(own != 0, value / own, SAME(NAN)); /* No comparison takes a NaN. */
+        }
+        low = CHOOSE(value < low, value, low);
+        high = CHOOSE(value > high, value, high);
+    }
+    *least = low, *greatest = high;
+}
+
+/* Moves a mean back within its range. One that is infinite, or so small that its round-off has no
+ * relative bound, stays as it is: `may_overshoot` could miss it, and all paths must agree. */
+INLINE void bound(const Program *program, const Batch *batch, size_t sum, int width, Lanes *mean) {
+    Lanes low, high;
+    find_range(program, batch, sum, width, &low, &high);
+    Lanes within = CHOOSE(*mean < low, low, *mean);
+    within = CHOOSE(within > high, high, within);
+    within = CHOOSE(MAGNITUDE(*mean) > 1e-200, within, *mean);
+    *mean = CHOOSE(MAGNITUDE(*mean) < INFINITY, within, *mean);
+}
+
+/* Follows each running total with the range of its terms. */
+INLINE void write_ranges(const Program *program, const Batch *batch, int width_in, int width_out) {
+    for (size_t sum = 0; sum < program->sums; sum++) {
+        if (!program->unfinished[sum]) continue;
+        Lanes low, high;
+        find_range(program, batch, sum, width_in, &low, &high);
+        for (int p = 0; p < BATCH; p++) {
+            store(batch->out[p], program->sum_to[sum] + 1, width_out, low[p]);
+            store(batch->out[p], program->sum_to[sum] + 2, width_out, high[p]);
+        }
+    }
+}
+
 /* The moves outside runs, and the sums. With a `single` block, its pointers stay in registers. */
-INLINE void run_rows(const Program *program, const Batch batch, int width_in, int width_out,
+INLINE void run_rows(const Program *program, const Batch *whole, int width_in, int width_out,
                      bool single) {
+    const Batch batch = *whole; /* No store can change a copy, so it stays in registers. */
     const char *only[BATCH];
     for (int p = 0; p < BATCH; p++) only[p] = single ? batch.in[0][p] : NULL;
     const size_t moves = program->spread ? 0 : program->moves;
@@ -118,6 +221,11 @@ INLINE void run_rows(const Program *program, const Batch batch, int width_in, in
     const Place *term = program->term;
     const double *weight = program->weight;
     const size_t sums = program->sums;
+    /* Rounding to a float32 brings a mean of float32 values back within their range by itself. */
+    const bool bounded = program->bounded && (width_in == 8 || width_out == 8);
+    const double *margin = program->margin, *begun = program->begun;
+    const Divisors *const *divisor = batch.divisor;
+    const bool one_mask = batch.one_mask;
     /* Long sums read several lines of each plane by turns: too many for the hardware to follow. */
     const int32_t prefetch_until = (size_t)start[sums] > 4 * sums ? start[sums] - AHEAD : 0;
     for (size_t sum = 0; sum < sums; sum++) {
@@ -126,15 +234,20 @@ INLINE void run_rows(const Program *program, const Batch batch, int width_in, in
                 const char **in = single ? only : batch.in[term[k].block];
                 for (int p = 0; p < BATCH; p++) __builtin_prefetch(in[p] + (size_t)term[k].row * width_in);
             }
-        Lanes total = {-0.0, -0.0, -0.0, -0.0};
-        for (int32_t k = start[sum]; k < start[sum + 1]; k++) {
-            const char **in = single ? only : batch.in[term[k].block];
-            const size_t row = term[k].row;
-            total += weight[k] * (Lanes){load(in[0], row, width_in), load(in[1], row, width_in),
-                                         load(in[2], row, width_in), load(in[3], row, width_in)};
+        int32_t k = start[sum];
+#define TERM(p) load((single ? only : batch.in[term[k].block])[p], term[k].row, width_in)
+#define OF_SUM(p) divisor[p][sum].sum
+#define OF_FIRST(p) divisor[p][sum].first
+        const Lanes first = EACH(TERM);
+        Lanes added = weight[k++] * first;
+        if (begun && !isnan(begun[sum])) k += rows_of_a_total(program) - 1;
+        for (; k < start[sum + 1]; k++) added += weight[k] * EACH(TERM);
+        Lanes total = added / (one_mask ? SAME(OF_SUM(0)) : EACH(OF_SUM));
+        if (bounded) {
+            const Lanes own = one_mask ? SAME(OF_FIRST(0)) : EACH(OF_FIRST);
+            if (__builtin_expect(may_overshoot(&total, &first, &own, &added, margin[sum]), false))
+                bound(program, whole, sum, width_in, &total);
         }
-        total /= (Lanes){batch.divisor[0][sum], batch.divisor[1][sum], batch.divisor[2][sum],
-                         batch.divisor[3][sum]};
         /* Which of two NaNs survives an addition is up to the compiler, so neither does. */
         const Flags number = total == total;
         total = (Lanes)(((Flags)total & number) | ((Flags)(Lanes){NAN, NAN, NAN, NAN} & ~number));
@@ -176,7 +289,8 @@ INLINE void spread(const Program *program, const Batch batch, int p, int width_i
     }
 }
 
-INLINE void run_batch_of(const Program *program, const Batch batch, int width_in, int width_out) {
+INLINE void run_batch_of(const Program *program, const Batch *whole, int width_in, int width_out) {
+    const Batch batch = *whole;
     for (int p = 0; p < batch.planes; p++) {
         if (program->spread) {
             spread(program, batch, p, width_in, width_out);
@@ -190,15 +304,16 @@ INLINE void run_batch_of(const Program *program, const Batch batch, int width_in
                     batch.in[run->from.block][p] + (size_t)run->from.row * width_in, run->length,
                     width_in, width_out, batch.stream);
     }
-    if (program->blocks == 1) run_rows(program, batch, width_in, width_out, true);
-    else run_rows(program, batch, width_in, width_out, false);
+    if (program->blocks == 1) run_rows(program, whole, width_in, width_out, true);
+    else run_rows(program, whole, width_in, width_out, false);
+    if (program->bounded && program->unfinished) write_ranges(program, whole, width_in, width_out);
 }
 
 VECTORISED static void run_batch(const Program *program, const Batch *batch, Pick kind) {
-    if (kind.width_in == 4 && kind.width_out == 4) run_batch_of(program, *batch, 4, 4);
-    else if (kind.width_in == 4) run_batch_of(program, *batch, 4, 8);
-    else if (kind.width_out == 4) run_batch_of(program, *batch, 8, 4);
-    else run_batch_of(program, *batch, 8, 8);
+    if (kind.width_in == 4 && kind.width_out == 4) run_batch_of(program, batch, 4, 4);
+    else if (kind.width_in == 4) run_batch_of(program, batch, 4, 8);
+    else if (kind.width_out == 4) run_batch_of(program, batch, 8, 4);
+    else run_batch_of(program, batch, 8, 8);
 }
 
 static size_t scratch_size(const Program *program) {
@@ -210,9 +325,9 @@ static size_t scratch_size(const Program *program) {
  * Callers finish those planes while they are in cache, or say that they are then `final`. With
  * masks, only a frame that is spread and has no sums can be. */
 static size_t run_planes(const Program *program, const Block *blocks, const Block *result,
-                         const double *divisors, void *scratch, size_t first, bool final) {
+                         const Divisors *divisors, void *scratch, size_t first, bool final) {
     const Pick *picks = program->picks;
-    Batch batch = {.planes = 1, .in = scratch, .blocks = blocks, .picks = picks + first};
+    Batch batch = {.planes = 1, .in = scratch, .blocks = blocks, .picks = picks + first, .one_mask = true};
     batch.blanks = final && result->head.masks;
     batch.stream = final && program->large && !program->sums;
     batch.stage = (char *)(batch.in + program->blocks);
@@ -224,6 +339,7 @@ static size_t run_planes(const Program *program, const Block *blocks, const Bloc
         size_t plane = first + (p < batch.planes ? p : 0); /* spare lanes repeat the first */
         uint32_t mask = result->planes[plane].mask;
         batch.out[p] = result->values[plane];
+        batch.one_mask &= mask == result->planes[first].mask;
         batch.divisor[p] = mask ? divisors + (mask - 1) * program->sums : program->divisor;
         for (size_t b = 0; b < program->blocks; b++)
             batch.in[b][p] = blocks[b].values[picks[plane].source];

@@ -23,6 +23,17 @@ class Arithmetic(NamedTuple):
     by_cell: bool = False
     total: bool = False
     extreme: bool = False
+    bounded: bool = True
+    """Whether round-off may not take a mean past all its terms. `by_cell` gives no mean."""
+
+    def of_plan(self, unbounded: bool) -> "Arithmetic":
+        """For a plan that may serve the reads of an earlier release, which had no such bound."""
+        return self._replace(bounded=not unbounded)
+
+    @property
+    def rows_of_a_total(self) -> int:
+        """A running total that is bounded is followed by its least and its greatest term."""
+        return 3 if self.bounded and not self.by_cell else 1
 
 
 class Pick(NamedTuple):
@@ -103,7 +114,8 @@ class SparseOperator(Struct, frozen=True, eq=False):
         """A checked program that reads blocks with `sizes` rows.
 
         An `unfinished` row is left as a running total. A sum goes on from one, its first source,
-        where `begun` is not NaN but that total's count when all its terms are valid.
+        where `begun` is not NaN but that total's count when all its terms are valid. Both sides
+        must have `Arithmetic.rows_of_a_total` rows for it, of which the operator fills the first.
         """
         counts = np.diff(self.starts)
         summed = ~self.moved & (counts > 0)

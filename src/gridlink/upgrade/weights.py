@@ -1,6 +1,6 @@
 """What 0.4.0 and 0.5.0 left unsaid, or said otherwise, of the weights that an input goes by."""
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from os.path import basename
 
 from gridlink.config.coupling import Coupling
@@ -38,6 +38,11 @@ def would_lose_totals(coupling: Coupling, revision: int) -> bool:
 
     path = coupling.input.weights
     return mapfile.misstates_areas(path) and mapfile.masks_any_target(path)
+
+
+def keeps_totals_for_good(coupling: Coupling, reads: Mapping[int, range]) -> bool:
+    """Whether an input with these reads of each revision stays with such a plan of 0.4.0."""
+    return would_lose_totals(coupling, max(each for each in reads if reads[each]))
 
 
 def warning_of_grids(refusal: Exception) -> str:

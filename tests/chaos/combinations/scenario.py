@@ -199,6 +199,7 @@ class Scenario:
             "reduce": chance.choice(["instant", "instant", "mean", "mean", "sum", "min", "max"]),
             "normalize": chance.choice(["covered", "covered", "cell"]),
         }
+        keys |= {} if self.output(source).get("scalars") else {"strays": "drop"}
         return keys | {"fields": self._fields(keys) | self._fields(keys) | self._fields(keys)}
 
     def _fields(self, keys):
@@ -229,6 +230,7 @@ class Scenario:
             keys["merge"][f"p{k}"] = {
                 "from": source,
                 "fields": fields,
+                "strays": "drop",
                 "lag": self.output(source)["every"] * chance.choice([0, 0, 1, 4]),
                 "reduce": chance.choice(["instant", "mean"]),
             }

@@ -46,8 +46,13 @@ class PlanRequest(NamedTuple):
     assignment: Body | None = None
     """For a regrid worker: its run of that shard's cells."""
     revision: int = 0
-    """Of its weights, unless those are today's. Such a plan is stored, and cannot be made again."""
+    """Of its weights, if it serves the reads of an earlier release.
+
+    Unless they are today's weights too, such a plan is stored, and cannot be made again.
+    """
     seam: int = 0
+    is_earlier_seam: bool = False
+    """Whether an earlier release may have served some of the seam's reads."""
 
     @property
     def name(self) -> str:

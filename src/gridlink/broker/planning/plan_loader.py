@@ -10,8 +10,9 @@ from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.planning import weights_report
 from gridlink.broker.planning.plan_job import PlanJob, PlanRequest, outgoing_plan
 from gridlink.broker.planning.registry import Registry, as_failure, guarded
+from gridlink.broker.planning.strays_search import StraysSearch
 from gridlink.broker.state.blob import Blob
-from gridlink.cluster.changeover import is_agreed
+from gridlink.cluster.changeover import awaits_search, first_bounded, is_agreed, is_settled
 from gridlink.plan import codec
 from gridlink.plan.registration import seam_reads
 from gridlink.plan.schedule import SendTable, ShardSchedule
@@ -19,10 +20,16 @@ from gridlink.plan.sums import offload
 from gridlink.plan.sums.broker_sums import summed_early
 from gridlink.plan.sums.early_sums import begun_early
 from gridlink.plan.tiling import tiles
-from gridlink.plan.vectors_and_totals import has_plain_bearings, revision_of, todays_revision
+from gridlink.plan.vectors_and_totals import (
+    has_plain_bearings,
+    latest_revision,
+    revision_of,
+    todays_revision,
+)
 from gridlink.upgrade.weights import would_lose_totals
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
+from gridlink.wire.records import Changeover, ComponentRecord
 from gridlink.wire.report import Failure
 
 T = TypeVar("T")
@@ -49,6 +56,8 @@ def load(request: PlanRequest, stored: Buffer) -> Loaded:
     schedule, topic = codec.decode(stored, ShardSchedule), request.topic
     if has_plain_bearings(request.coupling, request.revision):
         schedule = schedule.with_plain_bearings()
+    if request.revision or request.is_earlier_seam:
+        schedule = schedule.without_bounds()
     if schedule.workers:
         assignments = {name: Body.of(each.assignment) for name, each in schedule.workers.items()}
         return Loaded(topic, offload.from_workers(schedule), schedule.tables, {}, assignments)
@@ -74,6 +83,7 @@ class PlanLoader:
         self._request, self._coupling = request, request.coupling
         self._done, self._failed = done, failed
         self._job: PlanJob | None = None
+        self._search: StraysSearch | None = None
         self._planning = request
         seams = {} if request.assignment else seam_reads(request.coupling)
         self._seams = [(request._replace(seam=seam), reads) for seam, reads in seams.items()]
@@ -84,11 +94,13 @@ class PlanLoader:
     @property
     def unanswered(self) -> list[str]:
         """Once it has reported, any other shard of the consumer may be holding the changeover."""
-        asking = self._job or self._registry.queries.get(self._topic)
+        topic = self._search.topic if self._search else self._topic
+        asking = self._job or self._registry.queries.get(topic)
         if asking and asking.unanswered:
             return list(asking.unanswered)
         fellows = self._epoch.view.components[self._coupling.consumer].shards
-        return sorted(fellows.keys() - {self._epoch.shard}) if self._reporting else []
+        is_waiting = self._reporting or (self._search and self._search.has_reported)
+        return sorted(fellows.keys() - {self._epoch.shard}) if is_waiting else []
 
     @property
     def has_reported(self) -> bool:
@@ -108,6 +120,10 @@ class PlanLoader:
             return
         if not epoch.context.subscriptions.has_neighbours(coupling, request.reader):
             return
+        record = epoch.view.components[coupling.consumer]
+        if not request.assignment and awaits_search(record, coupling):
+            return self._await_search(record.weights_of(coupling.name))
+        self._stop_search()
         plans = epoch.state.schedules
         if self._job and self._planning.name in plans:
             self._stop_job()
@@ -116,11 +132,26 @@ class PlanLoader:
             guarded(coupling.consumer, self._take, self.give_up)(blob)
         elif self._job:
             self._job.review()
-        elif request.revision:
+        elif request.revision not in (0, todays_revision(coupling)):
             text = f"{epoch.shard} has lost the weights of the earlier reads of {coupling.key}."
             self.give_up(Failure("DataLost", f"{text} Use `gridlink rewind`.", coupling.consumer))
         elif request.assignment or self._registry.whole(coupling.consumer):
             guarded(coupling.consumer, self._plan, self.give_up)(request)
+
+    def _await_search(self, changeover: Changeover) -> None:
+        epoch, coupling = self._epoch, self._coupling
+        if epoch.state.generation < epoch.view.run.fence:
+            return  # Its epoch is about to end.
+        if refusal := changeover.impasse_in(epoch.view.run.fence):
+            self.give_up(Failure("ConfigError", refusal, coupling.consumer))
+        elif not self._search and self._registry.whole(coupling.consumer):
+            self._search = StraysSearch(epoch, self._registry, coupling, self.give_up)
+            self._search.begin()
+
+    def _stop_search(self) -> None:
+        if self._search:
+            self._registry.queries.pop(self._search.topic, None)
+        self._search = None
 
     def _plan(self, request: PlanRequest) -> None:
         self._planning = request
@@ -140,27 +171,33 @@ class PlanLoader:
         view, request, coupling = self._epoch.view, self._request, self._coupling
         record = view.components[coupling.consumer]
         changeover = record.weights_of(coupling.name)
-        if request.assignment or record.revision >= todays_revision(coupling):
+        if request.assignment or record.revision >= latest_revision(coupling):
             self._loading = True
             self._load(blob, self._seams)
         elif self._epoch.state.generation < view.run.fence:
             return  # Its cursors may be of another history, and its epoch is about to end.
-        elif is_agreed(record, coupling):
+        elif is_settled(record, coupling):
             self._loading = True
-            self._load_with_earlier(blob, changeover.refusal)
+            self._load_with_earlier(blob, record)
         elif impasse := changeover.impasse_in(view.run.fence):
             self.give_up(Failure("ConfigError", impasse, coupling.consumer))
         elif not self._reporting:
             self._reporting = True
             self._report(blob)
 
-    def _load_with_earlier(self, blob: Blob, refused: str) -> None:
-        request, plans = self._request, self._epoch.state.schedules
-        refusal = Failure("ConfigError", refused, self._coupling.consumer) if refused else None
-        reads = self._registry.reads_by_revision(self._coupling)
-        del reads[todays_revision(self._coupling)]
+    def _load_with_earlier(self, blob: Blob, record: ComponentRecord) -> None:
+        request, coupling, plans = self._request, self._coupling, self._epoch.state.schedules
+        refused, todays = record.weights_of(coupling.name).refusal, todays_revision(coupling)
+        refusal = Failure("ConfigError", refused, coupling.consumer) if refused else None
+        reads = self._registry.reads_by_revision(coupling)
+        del reads[todays]
         requests = (request._replace(revision=each) for each in reads if reads[each])
         usable = [(each, reads[each.revision]) for each in requests if each.name in plans]
+        bounded = first_bounded(record, coupling, self._epoch.state.rewinds)
+        for seam, own in self._seams if record.revision >= todays else ():
+            usable.append((seam._replace(is_earlier_seam=own.start < bounded), own))
+        if not refusal and (own := range(usable[-1][1].stop if usable else 0, bounded)):
+            usable.append((request._replace(revision=todays), own))
         self._load(blob, usable, refusal)
 
     def _load(
@@ -182,7 +219,8 @@ class PlanLoader:
 
     def _report(self, blob: Blob) -> None:
         epoch, registry, request = self._epoch, self._registry, self._request
-        name = outgoing_plan(epoch, registry, request)
+        keeps_plan = is_agreed(epoch.view.components[self._coupling.consumer], self._coupling)
+        name = "" if keeps_plan else outgoing_plan(epoch, registry, request)
 
         def study(stored: list[Buffer]) -> tuple[list[ShardSchedule], bool]:
             stays = bool(name) and would_lose_totals(self._coupling, revision_of(name))
@@ -196,7 +234,10 @@ class PlanLoader:
                 for answer in answers.values():
                     kept |= codec.decode(answer, weights_report.KeptReads)
                 outgoing = None
-                if name:
+                if keeps_plan:  # Only its bounds are new.
+                    revision = todays_revision(self._coupling)
+                    outgoing = weights_report.Outgoing(revision, plans[0], is_usable=True)
+                elif name:
                     usable = request._replace(revision=revision_of(name))
                     outgoing = weights_report.Outgoing(
                         usable.revision, plans[1], usable.name == name, stays
@@ -219,6 +260,7 @@ class PlanLoader:
         self._loading = self._reporting = False
         self.given_up = failure
         self._stop_job()
+        self._stop_search()
         self._registry.queries.pop(self._topic, None)
         self._failed(failure)
 

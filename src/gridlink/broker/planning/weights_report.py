@@ -8,6 +8,8 @@ Ranks may put and close meanwhile, so it goes by what they had done before today
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
+from msgspec import UNSET
+
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.state.cursor import Cursor
 from gridlink.config.coupling import Coupling
@@ -77,6 +79,7 @@ def report(
         return max((kept[rank][1] for rank in producers if rank in kept), default=0)
 
     found = m.ReportWeights(coupling.key, epoch.shard, epoch.view.run.fence, todays.refusal)
+    found.has_sums = todays.has_sums or coupling.input.merge_begins is not UNSET
     if outgoing and may_have_filled_cells(record, coupling.name, outgoing.revision):
         found.whole_from = record.weights_of(coupling.name).whole_from or unput(kept)
     if is_usable := outgoing is not None and outgoing.is_usable:

@@ -43,6 +43,7 @@ def command(
     every: Annotated[str, options.guest("The period of the files.", "1d")] = "",
     reduce: Annotated[str, options.guest("mean, instant, sum, min or max.", "mean")] = "",
     lag: Annotated[str, options.guest("One put's period, for fluxes stamped early.", "0")] = "",
+    strays: options.Strays = "",
     ranks: Annotated[
         int | None, options.guest("How many processes share the work.", "1", min=1)
     ] = None,
@@ -56,7 +57,7 @@ def command(
     from gridlink.apps.consumer import Consumer
     from gridlink.dates import DAY
 
-    keys = {"every": every, "reduce": reduce, "lag": lag}
+    keys = {"every": every, "reduce": reduce, "lag": lag, "strays": strays}
     others = {"from": sources, "fields": fields, "ranks": ranks, "name": name}
     options.refuse_for_component(component, **keys, **others)
     handle = RunHandle(directory)

@@ -35,6 +35,7 @@ def command(
     method: Annotated[
         str, options.guest("How to regrid. Use nearest for classes.", "conservative")
     ] = "",
+    strays: options.Strays = "",
     name: options.Name = "",
 ) -> None:
     """Serve a page with live maps of a run's fields, and the state of the run."""
@@ -46,6 +47,7 @@ def command(
     options.refuse_for_component(
         component,
         **{"from": sources, "fields": fields, "every": every, "method": method, "name": name},
+        strays=strays,
     )
     handle = RunHandle(directory)
 
@@ -53,7 +55,7 @@ def command(
         if component:
             return replace(consumer)
         run = handle.spec()
-        inputs = guest_inputs(run, sources or [], options.names(fields), 1, method=method)
+        inputs = guest_inputs(run, sources or [], options.names(fields), 1, strays, method=method)
         for keys in inputs.values() if every else ():
             keys["every"] = max(keys["every"], period(run, every), key=longest)
         return replace(consumer, inputs=inputs)

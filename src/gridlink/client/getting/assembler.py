@@ -55,6 +55,7 @@ class FieldGroupAssembler:
     ) -> None:
         """`on_wire` are its fields' planes there, unless they are the first."""
         self.field_group, self._cells = field_group, cells
+        self._arithmetic = field_group.arithmetic.of_plan(schedule.part.unbounded)
         wire = field_group.passing
         self._passing = [wire[at] for at in on_wire or range(len(field_group.widths))]
         self._finish = finish = schedule.part.finishes[k]
@@ -100,7 +101,7 @@ class FieldGroupAssembler:
 
     def _summing(self, operator: SparseOperator, size: int) -> Program:
         picks = [Pick(k, 8, width) for k, width in enumerate(self.field_group.widths)]
-        return operator.compile([size], picks, self.field_group.arithmetic)
+        return operator.compile([size], picks, self._arithmetic)
 
     def _compile(self, layout: Layout) -> Program:
         """What is first done to rows that come in this layout."""
@@ -119,7 +120,7 @@ class FieldGroupAssembler:
             assert self._gathering is not None
             sizes, (operator, begun) = self._gathering.sizes, self._gathering.through(operator)
         picks = [p._replace(width_out=w) for p, w in zip(self._passing, widths, strict=True)]
-        return operator.compile(sizes, picks, field_group.arithmetic, begun=begun)
+        return operator.compile(sizes, picks, self._arithmetic, begun=begun)
 
     def totals(self, layout: Layout, inbox: list[Buffer]) -> Floats:
         """For a budget: each plane's sum."""

@@ -35,6 +35,8 @@ _TIE = 1e-9
 """Degrees by which two parts' nearest sources may differ, and be equally near."""
 _OF_OVERLAPS, _OF_GIVEN_SHARES = 1e-9, 1e-6
 """The round-off in a fraction. Covers and map files may once have been in single precision."""
+_PAST_WHOLE = 1e-12
+"""Parts' fractions that add up to no more than this above 1 cover the cell exactly."""
 
 
 class _OneBuffer(FramePool):
@@ -67,7 +69,7 @@ class PartAssembler(ConvertingAssembler):
         self, coupling: Coupling, schedule: RankSchedule, registration: Registration
     ) -> None:
         super().__init__(coupling, schedule, registration)
-        self._plain = None
+        self._plain, self.unbounded = None, schedule.part.unbounded
         self.values: Arrays = {name: np.zeros(*form) for name, form in self._forms.items()}
         self.move_to({})
         self.covers = {
@@ -141,6 +143,7 @@ class Merger:
     ) -> None:
         self._coupling, self.parts = coupling, parts
         self._specs = specs = coupling.fields
+        self._unbounded = any(part.unbounded for part in parts)
         self._exists = share.cells.mask[share.places]
         self._order = sorted(parts[0].values, key=lambda name: specs[name].levels)
         self._pool = FramePool({n: specs[n] for n in self._order}, share.places.shape, specs)
@@ -252,6 +255,8 @@ class Merger:
         own = [np.maximum(each, 0) for each in given] if fill == "nearest" else given
         weights = shares = self._less_the_rest(own, name)
         total = fraction = reduce(np.add, shares)
+        if not self._unbounded:
+            fraction = np.where(total <= 1 + _PAST_WHOLE, np.minimum(total, 1), total)
         if fill != "none":
             covers = np.array([part.covers[name] for part in self.parts])
             bare = (covers <= 0).all(axis=0) & self._exists
@@ -270,8 +275,10 @@ class Merger:
         counts = (table != 0) & (total != 0).ravel()
         if undivided:  # Such values hold their own fractions already.
             table /= np.array(own).reshape(table.shape)
+        elif not self._unbounded:  # A part that is alone in a cell gives its value to the bit.
+            table = np.where(counts.sum(axis=0) == 1, 1, table)
         operator, divisors = _sums(table, counts), own if undivided else None
-        arithmetic = Arithmetic(by_cell=undivided)
+        arithmetic = Arithmetic(by_cell=undivided).of_plan(self._unbounded)
         return _Blend(operator, arithmetic, numbered, fraction, shares, weights, divisors)
 
     def _less_the_rest(self, own: list[Floats], name: str) -> list[Floats]:

@@ -18,6 +18,7 @@ from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import locks, map_digests
 from gridlink.launch.edits import earlier_states, folders, live_copy
 from gridlink.launch.edits.draft import Edit, Joins
+from gridlink.launch.edits.first_strays import store_first_strays
 from gridlink.launch.edits.last_edit import mend_manifest
 from gridlink.launch.edits.next_start import check_start
 from gridlink.launch.edits.stored_run import StoredRun
@@ -47,6 +48,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
         earlier_states.keep_private(folder)
         drop_taken(folder)
         refuse_earlier_carryovers(run, folder)
+        store_first_strays(run, folder)
         stored, maps = folder.manifest().run, map_digests.rewritten(run, folder)
         is_asked = new_cells or new_masks or maps or other_edits(stored, run)
         mends_seams = not locks.running(folder) and need_twins(folder)

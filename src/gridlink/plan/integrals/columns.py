@@ -12,14 +12,13 @@ import numpy as np
 from msgspec import structs
 
 from gridlink.config.coupling import Coupling
-from gridlink.grids.arrays import Floats, Ints, distinct, locate, sums
+from gridlink.grids.arrays import Floats, Ints, distinct, sums
 from gridlink.grids.cells import Cells
 from gridlink.plan.field_groups import FieldGroup
 from gridlink.plan.registration import LocalCells, Registration, as_owned
 from gridlink.plan.schedule import Columns
 from gridlink.plan.sources import Sources
 from gridlink.plan.weighting import Weighting
-from gridlink.regrid.rows import Rows
 
 _UNITS = 2.0**-40, 2.0**-67, 2.0**-94
 """In steradians. A term is cut into whole numbers of these, which add up exactly in any order."""
@@ -62,16 +61,6 @@ def conserving(
         structs.replace(coupling, input=structs.replace(coupling.input, weights="")),
         replace(field_group, method="conservative", filled=False),
     )
-    if coupling.input.weights:
-        from gridlink.regrid import mapfile
-
-        excess = mapped.cover - reference.cover
-        mapfile.refuse_moved(coupling.input.weights, mapped.rows, sources.cells, target, excess)
-        brought, lying = (
-            _arriving(each.rows, sources.cells, areas) for each in (mapped, reference)
-        )
-        suspects = sources.cells.take(brought > lying * (1 + 1e-9))
-        mapfile.refuse_strays(coupling.input.weights, suspects, target)
     by_cell = field_group.arithmetic.by_cell
     if not by_cell:
         mapped = mapped._replace(cover=np.where(mapped.cover == 0, 0, reference.cover))
@@ -89,11 +78,6 @@ def conserving(
         shard: Columns(cells[own], whole[..., own], signed[own])
         for shard, own in zip(sources.shards, map(slice, ends, ends[1:]), strict=True)
     }
-
-
-def _arriving(rows: Rows, source: Cells, areas: Floats) -> Floats:
-    place = locate(source.index, rows.sources)[0]
-    return sums(place, rows.weights * areas[rows.targets()], len(source))
 
 
 def _summed(weights: Weighting, by_cell: bool, areas: Floats, sources: Sources) -> list[Floats]:

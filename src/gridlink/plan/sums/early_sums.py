@@ -2,7 +2,8 @@
 
 A sum is taken in the order of its terms. If the first few lie in one shard, that shard can send
 their running total in place of them, and the broker goes on from there. These are the very same
-additions, so the cell has the same bits.
+additions, so the cell has the same bits. The total of a mean takes two more rows, for the range of
+its terms, within which the mean must stay.
 """
 
 from typing import NamedTuple
@@ -14,7 +15,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, starts_of
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.schedule import Route, ShardSchedule
-from gridlink.regrid.sparse_operator import SparseOperator
+from gridlink.regrid.sparse_operator import Arithmetic, SparseOperator
 
 _WORTH = 0.85
 """The largest share of a field group's rows that may be left."""
@@ -26,7 +27,8 @@ def begun_early(coupling: Coupling, schedule: ShardSchedule) -> ShardSchedule:
         wide = all(pick.width_out == 8 for pick in field_group.packing)
         summed = any((rank, k) in schedule.sums for rank in schedule.parts)
         if wide and summed and not field_group.arithmetic.extreme:
-            schedule = _begin(schedule, k, field_group.arithmetic.steps)
+            unbounded = any(part.unbounded for part in schedule.parts.values())
+            schedule = _begin(schedule, k, field_group.arithmetic.of_plan(unbounded))
     return schedule
 
 
@@ -55,22 +57,25 @@ class _Beginnings(NamedTuple):
     early: Bools
     """For each term, whether a producer shard adds it."""
     lengths: Ints
-    """For each sum, how many of its terms that is: none, or at least two."""
+    """For each sum, how many of its terms that is: none, or more than `width`."""
+    width: int
+    """The rows that a running total takes."""
 
     @classmethod
-    def of(cls, sums: SparseOperator, rows: _Rows) -> "_Beginnings":
+    def of(cls, sums: SparseOperator, rows: _Rows, width: int) -> "_Beginnings":
         firsts, counts = sums.starts[:-1], np.diff(sums.starts)
         table = rows.table[sums.sources]
         apart = ~rows.raw[sums.sources] | (table != np.repeat(table[firsts], counts))
         breaks = np.cumsum(apart, dtype=np.int32)
         early = breaks == np.repeat(breaks[firsts] - apart[firsts], counts)
         lengths = np.add.reduceat(early, firsts, dtype=np.int64)
-        lengths[lengths < 2] = 0
-        return cls(sums, early & np.repeat(lengths > 0, counts), lengths)
+        lengths[lengths <= width] = 0
+        return cls(sums, early & np.repeat(lengths > 0, counts), lengths, width)
 
     def totals(self) -> SparseOperator:
-        """A row for each sum that is begun."""
-        starts = starts_of(self.lengths[self.lengths > 0]).astype(np.int32)
+        """The rows of each sum that is begun. Only the first of them has terms."""
+        counts = np.outer(self.lengths[self.lengths > 0], np.arange(self.width) == 0)
+        starts = starts_of(counts.ravel()).astype(np.int32)
         sources, weights = self.sums.sources[self.early], self.sums.weights[self.early]
         return SparseOperator(starts, sources, weights, np.zeros(len(starts) - 1, bool))
 
@@ -78,7 +83,7 @@ class _Beginnings(NamedTuple):
         """The sums that go on from the totals, which are rows from `first_total` on."""
         sums, begun = self.sums, self.lengths > 0
         sources, weights, left = sums.sources.copy(), sums.weights.copy(), ~self.early
-        firsts = sums.starts[:-1][begun]
+        firsts = np.add.outer(sums.starts[:-1][begun], np.arange(self.width)).ravel()
         sources[firsts] = first_total + np.arange(len(firsts))
         weights[firsts], left[firsts] = 1, True
         starts = starts_of(left.astype(np.int64))[sums.starts].astype(np.int32)
@@ -92,22 +97,24 @@ class _Beginnings(NamedTuple):
         return counted
 
 
-def _begin(schedule: ShardSchedule, k: int, steps: int) -> ShardSchedule:
-    rows = _Rows(schedule, k)
+def _begin(schedule: ShardSchedule, k: int, arithmetic: Arithmetic) -> ShardSchedule:
+    rows, width = _Rows(schedule, k), arithmetic.rows_of_a_total
     kept = np.zeros(len(rows.raw), bool)
     found: dict[int, _Beginnings] = {}
     for rank, inbox in rows.inboxes.items():
         if sums := schedule.sums.get((rank, k)):
-            found[rank] = own = _Beginnings.of(sums.reading(inbox[sums.sources]), rows)
+            found[rank] = own = _Beginnings.of(sums.reading(inbox[sums.sources]), rows, width)
             inbox = own.sums.sources[~own.early]
         kept[inbox] = True
-    firsts = starts_of(np.array([np.count_nonzero(own.lengths) for own in found.values()]))
+    firsts = width * starts_of(np.array([np.count_nonzero(own.lengths) for own in found.values()]))
     if kept.sum() + firsts[-1] > _WORTH * len(kept):
         return schedule
 
     # The totals are numbered after the old rows, and each table gets its own after those it keeps.
     totals = SparseOperator.chained([own.totals() for own in found.values()])
-    table = np.append(rows.table, rows.table[totals.sources[totals.starts[:-1]]])
+    table = np.append(
+        rows.table, rows.table[totals.sources[totals.starts[:-1:width]]].repeat(width)
+    )
     order = np.flatnonzero(np.append(kept, np.ones(len(totals), bool)))
     order = order[np.argsort(table[order], kind="stable")]
     place = np.zeros(len(table), np.int64)
@@ -121,7 +128,7 @@ def _begin(schedule: ShardSchedule, k: int, steps: int) -> ShardSchedule:
         sources = place[rest.sources]
         inboxes[rank] = inbox = distinct(sources)
         all_sums[rank, k] = rest.reading(np.searchsorted(inbox, sources))
-        begun[rank, k] = own.counted(steps)
+        begun[rank, k] = own.counted(arithmetic.steps)
     edges = np.arange(len(bounds))
     cuts = {r: np.searchsorted(table[order[inbox]], edges).tolist() for r, inbox in inboxes.items()}
 

@@ -5,6 +5,7 @@ and its broker then reads a small part of the bytes. The bundles are the same ei
 """
 
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 
@@ -47,12 +48,9 @@ def split(
         after += field_group.row_bytes * sum(len(route.operator) for route in half.own)
     if before < GAIN * after or before - after < LEAST_BYTES * len(ranks):
         return {}, [None] * len(tables)
-    by_rank = {
-        rank: SendTable({}, [half.own[k] for half in halves], {}) for k, rank in enumerate(ranks)
-    }
-    return by_rank, [
-        SendTable({}, [half.rest(k) for half in halves], {}) for k in range(len(tables))
-    ]
+    table = partial(SendTable, {}, rows={}, unbounded=tables[0].unbounded)
+    by_rank = {rank: table([half.own[k] for half in halves]) for k, rank in enumerate(ranks)}
+    return by_rank, [table([half.rest(k) for half in halves]) for k in range(len(tables))]
 
 
 class _Split:

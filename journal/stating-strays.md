@@ -1,0 +1,48 @@
+# A total is never lost unless the run file says so
+
+**Problem.** Two land cells put 100 m³/s each, one of them lay on a masked cell of the sea, and the sea got 100. The job gave 0. The manual
+said so, but nobody chose it: `strays` defaulted to `"drop"`. Two known bugs were of the same kind. A run of 0.4.0 lost such totals once a
+later release had changed its weights, and `conserve` deleted up to 3% of a cell that a map had moved.
+
+**Decision.** Such an input must state `strays`. No default is right. `"nearest"` would double a total that land and sea share, and would
+bring a globe's rivers to a region's rim.
+
+## Where it is found
+
+| Option | Why not, or why |
+| --- | --- |
+| Raise in the planner, like its other refusals | Each shard plans alone. One with no coast would serve frames while another refused, and the run could then take no edit. A stored plan is never made again, so stored runs would escape. A shard is not even sent the sources under its masked cells |
+| A note in the plan, with a new revision of all plans | Every stored run would be planned again. A run with no checkpoints that ended in a power cut would be refused, and no edit of a stored run could keep its plans |
+| A search of its own before planning, on which all shards agree | Chosen. The coordinator records that it found nothing, so it runs once. A refusal is recorded for that job only, so the next job's run file can lift it |
+
+The reports are those of the changeover of weights, and so are their rules: each is told again to a new coordinator, and counts only
+under its own fence. `protocol/changeover.m` has no rule for the search. It only puts off planning, or refuses all gets, which that model
+already allows.
+
+Until the search is over no shard subscribes, and the input counts as reaching every producer shard. So no producer releases a step. That
+is what lets `"nearest"` be no edit before the first plan. It has to be: a refused job stops with its producers at uneven steps, where no
+edit is allowed.
+
+## What counts
+
+A source is lost by the lesser of two areas: what lies on masked targets, and what unmasked targets do not get. The first spares regional
+grids. The second spares masked copies of a column or a fold, whose originals may be in another shard, and maps that deliver their strays.
+The allowance is a rim of 2e-4°, but at most a quarter of the cell, so that a lost cell of a metre is still found.
+
+Many models give land to no rank. A rank that has the whole grid therefore registers the masked cells of one run of the grid. A run that an
+earlier release stored keeps its registrations, and ranks with only their own corners know no other cells. In both cases only the masked
+cells that some rank has are searched.
+
+The archiver's `--region` masks the cells round a region of a curved grid. We first missed that, and it would have been refused.
+
+For `conserve`, [the earlier attempt](bugs/methods-08-conserve-after-a-runoff-map.md) was dropped because it refused sloppy maps, whose errors
+at a coast are the same numbers as strays. They now need one word. The allowance for edges drawn as great circles stays. It is wide on
+coarse grids: by our estimate about a tenth of a 7° source beside 15° targets. Second-order maps are not searched, since slopes move weight between
+sources, and we know of no tool that puts strays into one.
+
+A stand-in that throws its reads away is asked too. If it were not, a model that took its place on the same grid would never be.
+
+**Cost.** One more round of queries and one record before the first plan of an input with totals and no `strays`. Its shards subscribe to
+all producer shards, as under `bilinear`. A step costs no more.
+
+**Tests.** tests/plan/test_lost_totals.py, tests/plan/test_conserve_after_routing.py and tests/runs/test_stating_strays.py.
