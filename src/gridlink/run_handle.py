@@ -278,11 +278,9 @@ class RunHandle:
         """How else its grids' files may have been read. Use only what `stored_grids` names."""
         return readings(unchecked=False)
 
-    def kept_grids(
-        self, component: str, rank: int, grids: Mapping[str, Grid]
-    ) -> Mapping[str, Grid]:
+    def kept_grids(self, component: str, grids: Mapping[str, Grid]) -> Mapping[str, Grid]:
         """The grids as `join` will take them, for a program that must know before it joins."""
-        return kept_grids(self._folder, component, rank, grids)
+        return kept_grids(self._folder, component, grids)
 
     def has_joined(self, component: str) -> bool:
         """Whether all its ranks have, in this job or an earlier one."""

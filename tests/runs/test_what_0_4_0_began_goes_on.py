@@ -246,6 +246,8 @@ def test_the_users_word_holds_for_later_jobs(run):
 
 def test_a_stand_in_whose_vectors_name_an_angle_goes_on_only_at_the_users_word(run):
     """0.4.0 took the components for east and north, and the run keeps to that."""
+    with pytest.raises(AssertionError, match="--keep-old-grid"):
+        wind(run, "3h", "--origin", "2031-01-01")
     keep_old_grid(run)
     with gridlink.attach(
         "guest", {"in": {"from": "wind.out"}}, grid=globe(4, 2), run=run.dir

@@ -89,7 +89,7 @@ class Consumer:
                     named[name] = grid
                 elif source := self.spec.grids.get(name):
                     named[name] = Grid.from_file(source.file, **source.options)
-        given, found = self.handle.kept_grids(self.name, self.own_rank, named), {}
+        given, found = self.handle.kept_grids(self.name, named), {}
         for name in names:
             users = [each for each in self.couplings.values() if each.input.grid == name]
             if name == SCALARS:

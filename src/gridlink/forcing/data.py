@@ -152,7 +152,7 @@ class ForcingData:
             made, regions, by_data = _grids(spec, forcing, files, groups, region, masking)
             digests = handle.stored_grids(component) if begun else {}
             made, parts = with_input_grids(spec, made, regions, begun, digests)
-        kept = cache(partial(handle.kept_grids, component, rank, made))
+        kept = cache(partial(handle.kept_grids, component, made))
         as_read = kept() if handle.has_unchecked_grids else made  # Bad files need no broker.
         checks = {
             name: (NoGrid if name == SCALARS else GridCheck)(as_read[name])

@@ -3,7 +3,6 @@
 No wrong grid gets into a run this way: an earlier one is taken only if its digest is stored.
 """
 
-import logging
 import os
 from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager, suppress
@@ -59,10 +58,6 @@ class Reading(NamedTuple):
             return ""
         today = f"refuse it: {refusal}" if refusal else "correct its cells, angles or mask."
         return f"goes on with its grid as Gridlink {self.release} made it. A new run would {today}"
-
-    def warn(self, component: str) -> None:
-        if fault := self.fault():
-            logging.getLogger(__name__).warning("%s %s", component, fault)
 
 
 def _is_alike(grid: Grid, earlier: Grid) -> bool:

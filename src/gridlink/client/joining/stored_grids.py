@@ -46,7 +46,7 @@ def _with_stored_bits(folder: RunFolder, component: str, given: Grids) -> Grids:
     return kept
 
 
-def kept_grids(folder: RunFolder, component: str, rank: int, given: Grids) -> Grids:
+def kept_grids(folder: RunFolder, component: str, given: Grids) -> Grids:
     """Each as the run has it, for a component that must know before it joins."""
     unchecked = folder.manifest().has_unchecked_grids
     if not any(unchecked or (g.read_from and not g.is_rectilinear) for g in given.values()):
