@@ -59,7 +59,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
             if not is_asked and joins.wider_stand_ins:
                 log.warning("A stand-in's mask cannot widen yet: %s", error)
             elif not is_asked:
-                log.warning("After a rewind, a mean may still lack a new mask's cells: %s", error)
+                log.warning("A mean cannot be given a new mask's cells yet: %s", error)
             elif not isinstance(error, ConfigError):
                 raise ConfigError(f"An edit cannot be written to {folder.path}: {error}") from None
             elif maps or other_edits(stored, _with_ranks(run, stored)):
