@@ -14,6 +14,8 @@ def require_saved_reads(handle: RunHandle, link: Link, due: Mapping[str, int]) -
         status = handle.last_status()
     except ConfigError:  # The stop has left none on this machine.
         return
+    if status.rewinds != link.rewinds:  # An earlier job has left it, and its steps are forgotten.
+        return
     for name, t in due.items():
         if all(_was_saved(status, part, t) for part in link.couplings[name].each_part()):
             raise DataLost(
