@@ -206,6 +206,24 @@ def test_so_do_they_if_the_same_backup_is_restored_a_second_time(start_run):
     assert restart_of(job) == (10, 10)
 
 
+def test_a_backup_in_which_a_seat_had_moved_is_restored_with_those_voters(start_run):
+    job = Brokers(run := start_run(pair(ocean={"checkpoint_every": 10}, max_behind=8), up=False))
+    disks = [run.path / f"disk{index}" for index in range(4)]
+    job.folder = RunFolder(disks[2])
+    with job.join("ocean", 2) as ocean:
+        put(ocean, 0), ocean.checkpoint(10)
+    voters(disks[2]), admin.drain(job.folder, "m0"), voters(disks[2], without=["m0"])
+    job.stop()
+    for disk in disks:
+        shutil.make_archive(disk, "tar", disk)
+    restore(disks)
+    marked(job, 0, 1, 2, 3)
+    for _ in range(2):
+        job = Brokers(run)
+        assert voters(disks[2]) == {"m1", "m2", "m3"} and restart_of(job) == (10, 10)
+        job.stop()
+
+
 def test_a_seed_that_was_not_restored_leaves_and_may_come_back_empty(start_run):
     job, seeds = restored(start_run, []), free_seeds()
     later = Brokers(job.run, 3)
