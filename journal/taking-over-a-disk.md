@@ -51,6 +51,8 @@ step found that the loser failed with a plain `FileNotFoundError`. Its launcher 
 
 A launcher that restarts its broker in place passes on the folder's number. Without that, a lost node's restart would oust its own heir.
 
+An edit of the run file empties the disks before any broker starts, so it takes over those in doubt itself.
+
 A link changes a file's change time, by which a restored backup is recognised. So the heir renews the dates of files that were not copies.
 
 ## Two silent holders

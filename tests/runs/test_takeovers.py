@@ -21,6 +21,7 @@ from gridlink.broker.storage.shard_file import Record, encode, read_log
 from gridlink.config.runfile import load
 from gridlink.errors import ConfigError
 from gridlink.launch.broker_config import local_config
+from gridlink.launch.edits.handover import carry_over
 from gridlink.launch.edits.stored_run import was_copied
 from gridlink.launch.local import is_alive
 from gridlink.wire import heirs
@@ -189,6 +190,22 @@ def test_an_edit_finds_an_heir_s_steps(inherited, story):
     run.spec = load(run.file)
     goes_on_at(run, 40)
     assert [*run.dir.glob("before-edit-0/data/*/*.shard")]
+
+
+def test_a_lost_broker_cannot_add_its_old_steps_to_a_run_that_was_edited(story):
+    run = story(SYNCED + pair(CHECKPOINTS, CHECKPOINTS))
+    exchange(*(links := (run.link("ocean"), run.link("air"))), 0, 10)
+    for link in links:
+        link.checkpoint(20), link.close()
+    run.down()
+    (run.dir / "locks/b0.lock").write_text("It did not hear of the stop.")
+    lose_lock(run, "b0")
+    run.file.write_text(run.file.read_text() + model("viewer", reads={"ocean": {}}))
+    run.spec = load(run.file)
+    carry_over(run.spec, run.folder, new_cells=False)
+    append(FolderDisk(disk := run.folder.data_dir("b0")), 999, 0)
+    assert not [*heirs.newest(disk).glob("*.shard")]
+    goes_on_at(run, 20)
 
 
 @pytest.mark.parametrize("how", ["branch", "cp", "tar"])

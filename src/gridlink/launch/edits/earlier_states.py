@@ -6,11 +6,13 @@ one of its cuts begins there too, and makes the edit again.
 
 from collections.abc import Iterable
 
+from gridlink.broker.storage.takeover import take_over
 from gridlink.config.spec import EarlierState, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import map_digests
 from gridlink.launch.edits import folders
 from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.launch.liveness import may_still_write
 from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.own_files import PRIVATE, secure_folder
 from gridlink.wire import heirs
@@ -85,6 +87,8 @@ def move_steps(folder: RunFolder, edited: RunSpec) -> None:
     place = _place(folder, (edited.edits or 1) - 1)
     make_folder(place.path, PRIVATE)
     for disk in folder.data_dir("").glob("*/"):
+        if may_still_write(folder, disk.name):  # It would add steps from before the edit.
+            take_over(disk)
         make_folder(kept := place.data_dir(disk.name))
         for file in (steps := heirs.newest(disk)).glob("*.shard"):
             folders.move_file(file, kept)
