@@ -54,6 +54,8 @@ def test_levels_dtypes_and_masks_that_come_stay_change_and_go(story, normalize):
                 wanted = np.ma.MaskedArray(sum(given), sum(shares) == 0)
             else:
                 wanted = np.ma.divide(sum(map(np.multiply, given, shares)), sum(shares))
+                valid = np.ma.array([part[name].astype(float) for part in parts])
+                wanted = np.ma.minimum(np.ma.maximum(wanted, valid.min(0)), valid.max(0))
             wanted = wanted.astype("f4" if name in NARROW["sea"] & NARROW["ice"] else "f8")
             np.testing.assert_array_equal(merged[name].data, wanted.filled(np.nan), strict=True)
             np.testing.assert_array_equal(merged[name].mask, np.ma.getmaskarray(wanted))
