@@ -48,6 +48,8 @@ def _value(dice, kind, names):
             return of(dice.choice(kind.types))
         case inspect.ListType() | inspect.VarTupleType():
             return [of(kind.item_type) for _ in some]
+        case inspect.SetType():
+            return {of(kind.item_type) for _ in some}
         case inspect.FrozenSetType():
             return frozenset(of(kind.item_type) for _ in some)
         case inspect.TupleType():
