@@ -136,6 +136,9 @@ AT_THE_START = 280 + MONTHS[1]
         ("remapbil,r8x4 core1.nc", "f"),
         ("selyear,2030 cmip.nc", "z"),
         ("add six.nc -mulc,0 -timmean six.nc", "t"),
+        ("ifthen mask.nc cmip.nc", "z"),
+        ("ifthen -gtc,0 -timsum six.nc cmip.nc", "z"),
+        ("ifthen -gtc,0 -timsum six.nc -selname,ice era.nc", "ice"),
         ("monmean day.nc", "t"),
         ("daymean era.nc", "t"),
         ("daymean jra.nc", "t"),
@@ -158,6 +161,13 @@ def test_ordinary_files_need_no_word(files, source, variable, tmp_path):
 )
 def test_nor_do_sums_by_cdo_alone(files, source, total, tmp_path):
     assert first_value(opened(made(files, tmp_path, source), "r", tmp_path)) == total
+
+
+def test_a_series_that_is_joined_from_masked_sums_over_all_times_is_asked_about(files, tmp_path):
+    months = (f"-ifthen mask.nc -timsum -selmon,{month} rain.nc" for month in (1, 2, 3))
+    path = made(files, tmp_path, f"mergetime {' '.join(months)}")
+    with pytest.raises(MissingWords, match="history has a sum"):
+        opened(path, "r", tmp_path, "1month")
 
 
 START, HOURLY = {"stamped": "start"}, {"totals": {"r": 3600}, "every": "1h"}

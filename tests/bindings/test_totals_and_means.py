@@ -108,7 +108,6 @@ def test_or_it_is_refused(files, every, tmp_path):
 @pytest.mark.parametrize(
     "command",
     [
-        "ifthen -gtc,0 -timsum ice.nc",
         "ifnotthen -monsum ice.nc",
         "ifthenelse -timsum ice.nc s.nc",
         "mul -gtc,0 -timsum ice.nc",
@@ -119,6 +118,11 @@ def test_or_it_is_refused(files, every, tmp_path):
 def test_a_sum_that_went_into_a_mask_makes_no_total(command, tmp_path):
     files = monthly("time: mean", history=f"Mon: cdo {command} a.nc b.nc")
     assert put(answered(files, tmp_path, rain("1d"), [TOTAL], **NO_TOTAL), [30.25]) == [1.5]
+
+
+def test_nor_does_a_sum_over_all_times_which_needs_no_word(tmp_path):
+    files = monthly("time: mean", history="Mon: cdo ifthen -gtc,0 -timsum ice.nc a.nc b.nc")
+    assert put(opened(files, tmp_path, rain("1d")), [30.25]) == [1.5]
 
 
 def divided(command, units, method="time: mean"):

@@ -19,6 +19,9 @@ _OF_SEVERAL_INPUTS = re.compile(
     r"merge|replace|ens\w+|(y?(hour|day|mon|seas|year))?(add|sub|mul|div)"
     r"|min|max|if(not)?then(else)?|[gl][te]|eq|ne"
 )
+_MASKING = re.compile(r"if(not)?then|[gl][te]|eq|ne")
+_JOINING = re.compile(r"\b(mergetime|cat|copy|select|duplicate|ncrcat|ncecat)\b")
+"""The commands that can make a series out of single records."""
 _SCALING = re.compile(r"(mul|div)(dp[my]|c,(?!(10*|0\.0*1|1e[-+]?\d+)$).*)|a?exprf?,.*")
 """A power of ten only changes the units."""
 _BY_NCO = re.compile(r"\bnc(ap2?|ra|es|ea|bo|diff|flint) |\bncks .*(-A|--append) ")
@@ -94,7 +97,8 @@ class History:
         return abs(_SHORTEST.get(self.statistics[0].period, 0) - spacing) < spacing / 8
 
 
-def history_of(file: File, variable: str) -> History:
+def history_of(file: File, variable: str, is_series: bool) -> History:
+    """`is_series` says that the variable has several records in this file."""
     lines = file.text(None, "history").splitlines()
     words: list[str] = []
     is_by_nco = is_by_nco_since = False
@@ -105,17 +109,24 @@ def history_of(file: File, variable: str) -> History:
         else:
             is_by_nco = is_by_nco or bool(_BY_NCO.search(line))
     found = filter(None, map(_STATISTIC.fullmatch, words))
+    statistics = [Statistic(bool(m[1]), m[2], m[3]) for m in found]
     axes = (name for name in file.dimensions(variable) if name in file)
     alike = [name for name in file.names if file.dimensions(name) == file.dimensions(variable)]
     # One sum does not give variables unlike labels, so these were put together after it.
     are_sums = {"sum" in file.text(name, "cell_methods") for name in alike}
     is_merged = is_by_nco_since or (bool(words) and len(are_sums) > 1)
+    # It leaves no history, but gives coordinates a fill value, which CDO does not.
+    by_xarray = any(file.attribute(name, "_FillValue") is not None for name in axes)
+    combining = list(filter(_OF_SEVERAL_INPUTS.fullmatch, words))
+    is_only_masked = combining and all(map(_MASKING.fullmatch, combining)) and not is_merged
+    if is_only_masked and is_series and not (by_xarray or any(map(_JOINING.search, lines))):
+        # A statistic over all times has one record, so it went into the mask.
+        statistics = [each for each in statistics if each.period != "tim"]
     return History(
         by_cdo=bool(words),
-        # It leaves no history, but gives coordinates a fill value, which CDO does not.
-        by_xarray=any(file.attribute(name, "_FillValue") is not None for name in axes),
-        statistics=tuple(Statistic(bool(m[1]), m[2], m[3]) for m in found),
-        has_several_inputs=is_merged or any(map(_OF_SEVERAL_INPUTS.fullmatch, words)),
+        by_xarray=by_xarray,
+        statistics=tuple(statistics),
+        has_several_inputs=is_merged or bool(combining),
         is_scaled=any(map(_SCALING.fullmatch, words)),
         is_first_variable=variable == alike[0],
     )

@@ -86,7 +86,7 @@ def read_axis(run: RunSpec, file: File, variable: str, name: str, yearly: bool) 
     has_bounds, methods = (seconds[:, 1] < seconds[:, 2]).any(), time_methods(file, variable, name)
     method, labels = over_its_bounds(methods), file.text(variable, "cell_methods").lower()
     is_unlabelled = not (method or is_snapshot_by_default(file, variable, name))
-    history = history_of(file, variable)
+    history = history_of(file, variable, is_series=len(seconds) > 1)
     is_point = method == "point" or (
         not method and file.text(variable, "GRIB_stepType") == "instant"
     )
