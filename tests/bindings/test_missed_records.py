@@ -161,9 +161,10 @@ def test_a_put_that_0_7_0_made_without_them_needs_a_word_in_a_branch_too(tmp_pat
 class Checks:
     """Opens a series of 32 days again and again, and counts the records that are checked."""
 
-    def __init__(self, folder, monkeypatch):
+    def __init__(self, folder, monkeypatch, ranks=1):
         self.chain, self.run, self.count = Chain(folder), RunFolder(folder / "run"), 0
-        self.run.create(RunManifest(run=parse(run_file('["x"]'))))
+        text = run_file('["x"]').replace("ranks = 1", f"ranks = {ranks}", 1)
+        self.run.create(RunManifest(run=parse(text)))
         monkeypatch.setattr(grid, "MOST_LAYERS", 8)
         monkeypatch.setattr(mask_check, "data_on", self._counted)
 
@@ -203,5 +204,26 @@ def test_a_file_that_gains_values_during_the_job_is_not_put_without_them(tmp_pat
     checks = Checks(tmp_path, monkeypatch)
     data = checks.open(9)
     checks.chain.write(2)
+    assert data.at("out", DAY)["x"].count() == 4
+    for _ in ("at first", "and when asked again"):
+        with pytest.raises(ConfigError, match="has changed since this job checked it"):
+            data.at("out", 2 * DAY)
+
+
+def test_nor_by_a_rank_whose_own_cells_have_not_changed(tmp_path, monkeypatch):
+    """The first rank has only masked cells, so the second's put would be whole without it."""
+    checks = Checks(tmp_path, monkeypatch, ranks=2)
+    monkeypatch.setenv("GRIDLINK_RANK", "1")
+    data = checks.open(9)
+    assert data.cells[""].tolist() == [4, 5, 6, 7]
+    checks.chain.write(2)
     with pytest.raises(ConfigError, match="has changed since this job checked it"):
         data.at("out", 2 * DAY)
+
+
+def test_the_puts_check_no_record_of_an_unchanged_file_again(tmp_path, monkeypatch):
+    checks = Checks(tmp_path, monkeypatch)
+    data = checks.open(9)
+    for day in range(10):
+        data.at("out", day * DAY)
+    assert checks.count == 10

@@ -37,14 +37,14 @@ from gridlink.forcing.grid import (
 from gridlink.forcing.input_grids import with_input_grids
 from gridlink.forcing.intervals import adjoining
 from gridlink.forcing.labels import placed
-from gridlink.forcing.mask_check import cells_with_values
+from gridlink.forcing.mask_check import MaskCheck
 from gridlink.forcing.records import Record, Stamped, Total, refuse_mixed_calendars
 from gridlink.forcing.region import cells_read
 from gridlink.forcing.series import Between, Series, files_with, find_records, is_held, record_units
 from gridlink.forcing.time_axis import seconds_at
 from gridlink.forcing.totals import refuse_other_periods, with_own_periods, without_part_totals
 from gridlink.forcing.zeros import ZeroCheck
-from gridlink.grids.arrays import Bools, Floats, Ints
+from gridlink.grids.arrays import Floats, Ints
 from gridlink.grids.cells import Cells
 from gridlink.grids.files.angles import follows_the_data
 from gridlink.grids.files.netcdf import open_file
@@ -105,11 +105,15 @@ class ForcingData:
         widen: bool = False,
     ) -> None:
         self._handle, self._component = handle, component
-        self._masked: dict[str, Bools] = {}
-        """By grid whose mask follows the data, which of this rank's cells are masked."""
+        self._sampled: set[str] = set()
+        """The grids whose masks follow the data."""
+        self._mask_checks: dict[str, MaskCheck] = {}
+        """For each of those that has masked cells."""
+        self._used: dict[Series, list[int]] = {}
+        """The numbers of the records in the last put of each."""
         self._open(forcing, narrow, begun, widen, {})
-        if forcing.keep_mask and self._masked and handle.has_joined(component):
-            self._masked = {}
+        if forcing.keep_mask and self._sampled and handle.has_joined(component):
+            self._sampled = set()
         if found := self._find_masked_values(is_stored=bool(begun)):
             self._open(forcing, narrow, begun, widen, found)
 
@@ -221,8 +225,7 @@ class ForcingData:
                 refuse_other_years(run, found[0].calendar, origin, last)
             else:
                 refuse_drift(run, forcing.cycle, found[0].time - origin, last)
-        sampled = set() if forcing.keep_mask and begun else by_data - earlier
-        masked = {name: ~grids[name].mask.ravel()[cells[name]] for name in sampled}
+        self._sampled = set() if forcing.keep_mask and begun else by_data - earlier
         self.rank, self.grids, self.cells, self.narrowed = rank, grids, cells, bool(regions)
         self.eastward = {
             key: _eastward(records[key], grids[each.grid]) for key, each in spec.outputs.items()
@@ -232,7 +235,7 @@ class ForcingData:
         """Where the files set time 0: that, in seconds from 1970, and their calendar."""
         self.last = last
         """The last time for which there is a put."""
-        self._outputs, self._series, self._masked = spec.outputs, series, masked
+        self._outputs, self._series = spec.outputs, series
         self._run, self._regions = run, regions
 
     def require_from(self, output: str, first: int) -> None:
@@ -249,8 +252,9 @@ class ForcingData:
         for zeros in self._zeros[output]:
             zeros.before_put(t)
         fields = {name: one.at(t) for name, one in self._series[output].items()}
-        if (grid := self._outputs[output].grid) in self._masked:
-            _refuse_changed(fields, self._masked[grid], t)
+        if check := self._mask_checks.get(self._outputs[output].grid):
+            for one in self._series[output].values():
+                self._refuse_changed(one, check, t)
         return fields
 
     def refuse_skipped_puts(self, link: Link, keep_mask: bool) -> None:
@@ -273,10 +277,25 @@ class ForcingData:
         note = RegionNote(self._run.components[self._component].command, regions_of(held))
         write_note(self._handle.path, self._component, note)
 
+    def _refuse_changed(self, one: Series, check: MaskCheck, t: int) -> None:
+        """Raises ConfigError if a record that was just read has gained values under the mask.
+
+        Every rank looks at all the masked cells. A rank that has no others holds up no put, so
+        the rest would make this one without its values.
+        """
+        earlier, self._used[one] = self._used.get(one, []), one.used_at(t)
+        if check.has_values(one.records[n] for n in self._used[one] if n not in earlier):
+            del self._used[one]
+            raise ConfigError(
+                f'at {time_label(self._run, t)}, "{one.variable}" has values in masked cells, so '
+                "its file has changed since this job checked it. Start again, to read it as it is "
+                "now."
+            )
+
     def _find_masked_values(self, is_stored: bool) -> dict[str, Ints]:
         """By grid, the masked cells in which the records of this job's puts have values."""
         masked = {}
-        for name in self._masked:
+        for name in self._sampled:
             mask = self.grids[name].mask
             put = self._regions.get(name, slice(None))  # No value outside the region is put.
             masked[name] = np.zeros(mask.shape, bool)
@@ -296,7 +315,8 @@ class ForcingData:
             # A later job may try both the files' own mask and the run's, so each has a memory.
             kind = "stored" if is_stored else "sampled"
             memory = self._handle.path / f"{self._component}.checked.{name or 'main'}.{kind}"
-            found[name] = cells_with_values(used, cells, memory, given)
+            self._mask_checks[name] = MaskCheck(cells, memory, given)
+            found[name] = self._mask_checks[name].unmask_values(used)
         return {name: cells for name, cells in found.items() if len(cells)}
 
 
@@ -489,13 +509,3 @@ def _refuse_uncovered(run: RunSpec, one: Series, output: OutputSpec, first: int,
             f"{needs[1]}. Give more files, change the run's `start`, or repeat a climatology with "
             "--cycle 1y. If this job ends sooner, give its last put with --until."
         )
-
-
-def _refuse_changed(fields: Mapping[str, Any], masked: Bools, t: int) -> None:
-    """A file that is rewritten during the job may gain values under the mask."""
-    for name, values in fields.items():
-        if (masked & ~values.mask).any():
-            raise ConfigError(
-                f'at t={t}, "{name}" has values in masked cells, so its file has changed since '
-                "this job checked it. Start again, to read it as it is now."
-            )

@@ -42,37 +42,53 @@ class _Checked(Struct):
     """By variable and path."""
 
 
-def cells_with_values(
-    records: Iterable[Record], masked: Bools, memory: Path, given: Iterable[StoredField]
-) -> Ints:
-    """The `masked` cells in which any of these records has a value, at any level.
+class MaskCheck:
+    """Looks for values in the `masked` cells of one grid, at any level.
 
-    What is in the file `memory` only saves time: the result is the same without it. It keeps
+    What is in the file `memory` only saves time: the results are the same without it. It keeps
     nothing of files that are no longer `given`.
     """
-    cells, found = np.flatnonzero(masked), np.zeros(masked.sum(), bool)
-    earlier = _remembered(memory, masked)
-    files = {key: earlier[key] for key in map(_key, given) if key in earlier}
-    checked = _Checked(masked.shape, np.packbits(masked).tobytes(), files)
-    saved_at, is_saved = time.monotonic(), True
-    for field, some in groupby(records, lambda record: record.field):
-        status, key = field.path.stat(), _key(field)
-        version = status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
-        if key not in files or files[key].version != version:
-            files[key] = _CheckedFile(version, set())
-        unread = sorted({record.number for record in some} - files[key].records)
-        for first in range(0, len(unread), _RECORDS_AT_ONCE):
-            numbers = unread[first : first + _RECORDS_AT_ONCE]
-            for number, present in _present(field, numbers, masked.shape, cells):
-                found |= present
-                if not present.any():
-                    files[key].records.add(number)
+
+    def __init__(self, masked: Bools, memory: Path, given: Iterable[StoredField]) -> None:
+        self._shape, self._cells, self._memory = masked.shape, np.flatnonzero(masked), memory
+        earlier = _remembered(memory, masked)
+        files = {key: earlier[key] for key in map(_key, given) if key in earlier}
+        self._checked = _Checked(masked.shape, np.packbits(masked).tobytes(), files)
+
+    def unmask_values(self, records: Iterable[Record]) -> Ints:
+        """The cells in which any of these records has a value. They count as masked no longer."""
+        found, saved_at, is_saved = np.zeros(len(self._cells), bool), time.monotonic(), True
+        for present in self._read(records):
+            found |= present
             if is_saved := time.monotonic() - saved_at > _SAVE_SECONDS:
-                _save(memory, checked)
+                _save(self._memory, self._checked)
                 saved_at = time.monotonic()
-    if not is_saved:
-        _save(memory, checked)
-    return np.asarray(cells[found])
+        if not is_saved:
+            _save(self._memory, self._checked)
+        cells, self._cells = self._cells[found], self._cells[~found]
+        return np.asarray(cells)
+
+    def has_values(self, records: Iterable[Record]) -> bool:
+        """Whether any of these has a value in a masked cell, as its file is now."""
+        return any(present.any() for present in self._read(records))
+
+    def _read(self, records: Iterable[Record]) -> Iterator[Bools]:
+        """For each batch of the records that need reading, which masked cells have a value."""
+        files = self._checked.files
+        for field, some in groupby(records, lambda record: record.field):
+            status, key = field.path.stat(), _key(field)
+            version = status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+            if key not in files or files[key].version != version:
+                files[key] = _CheckedFile(version, set())
+            unread = sorted({record.number for record in some} - files[key].records)
+            for first in range(0, len(unread), _RECORDS_AT_ONCE):
+                numbers = unread[first : first + _RECORDS_AT_ONCE]
+                found = np.zeros(len(self._cells), bool)
+                for number, present in _present(field, numbers, self._shape, self._cells):
+                    found |= present
+                    if not present.any():
+                        files[key].records.add(number)
+                yield found
 
 
 def _present(
