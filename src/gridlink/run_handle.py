@@ -33,7 +33,7 @@ from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.launch import locks, stop_note
 from gridlink.launch.edits import earlier_states
-from gridlink.launch.edits.past_guests import guest_inputs
+from gridlink.launch.edits.past_guests import guest_inputs, recent_guest_inputs
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.past import past_of
 from gridlink.launch.supervision import notice, staying
@@ -149,6 +149,10 @@ class RunHandle:
     def guest_inputs(self, name: str) -> list[tuple[Coupling, set[str]]]:
         """The inputs of that name of the last few guests, also before edits. With their grids."""
         return guest_inputs(self._folder, name)
+
+    def recent_guest_inputs(self, before_edit: bool) -> list[Coupling]:
+        """The inputs of the last few guests but viewers. Optionally, those before the last edit."""
+        return recent_guest_inputs(self._folder, before_edit)
 
     def spec(self) -> RunSpec:
         """The resolved run file."""
@@ -358,6 +362,10 @@ class RunHandle:
     def declare_eastward(self, component: str, fields: Mapping[str, set[str]]) -> None:
         """Names, by output, components that ignore the grid's angle. No guest may pair them."""
         admin.declare_eastward(self._folder, component, fields)
+
+    def declare_regional(self, component: str) -> None:
+        """Says that it will join with a region of its grid, outside which no guest may read."""
+        admin.declare_regional(self._folder, component)
 
     def declare_masking(self, component: str) -> None:
         """Says that a later job may need a wider mask, so no rank begins one before it joins."""

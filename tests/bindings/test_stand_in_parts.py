@@ -79,6 +79,20 @@ def test_a_guest_is_served_only_within_the_region(start_run, forcing, shares_the
             assert alike.get("in", 86400, timeout=60)["x"].count() == own.mask.sum()
 
 
+def test_also_if_the_stand_in_takes_checkpoints_inside_a_script(start_run, forcing, tmp_path):
+    """Its command and its role then look like a model's, and its note is on another machine."""
+    run = start_run(RUN.replace("ranks = 1", 'ranks = 1\ncheckpoint_every = "1d"', 1))
+    left_out = shutil.ignore_patterns("data", "logs", f"{run.folder.store_file.name}*")
+    folder = shutil.copytree(run.dir, tmp_path / "own", ignore=left_out)
+    with run.join("coast", grid=REGION), guest(run, FAR, "early", folder) as early:
+        run.start([*forcing, "--until", "0"]).result()
+        with pytest.raises(gridlink.ConfigError, match=OUTSIDE):
+            guest(run, FAR, folder=folder)
+        with pytest.raises(gridlink.ConfigError, match=OUTSIDE):
+            early.get("in", early.next_time("in"), timeout=60)
+        guest(run, REGION, "inside", folder).close()
+
+
 def test_a_guest_that_comes_first_is_refused_at_its_get(start_run, forcing):
     run = start_run(RUN)
     with run.join("coast", grid=REGION), guest(run, FAR) as early:

@@ -1,11 +1,12 @@
 """A stand-in's later jobs drop no value under the run's mask: it widens, or they are refused."""
 
+from contextlib import nullcontext
 from functools import partial
 
 import numpy as np
 import pytest
 
-from gridlink import Timeout
+from gridlink import RunHandle, Timeout, attach
 from gridlink.client.joining.mask_gate import set_gates
 from gridlink.client.net.discovery import STARTED_BY
 from gridlink.launch.rewind import branch
@@ -182,6 +183,43 @@ def test_a_mask_that_a_reader_fills_or_interpolates_around_widens_only_if_asked(
         assert not (run.dir / "widen").exists()
         up_anew(run)
     up_anew(run, "--remask")
+    job(run, tmp_path, (2, 0), "1d").result()
+    with run.join("model", grid=grid_of(4)) as link:
+        assert link.get("in", DAY, timeout=60)["x"][0].tolist() == pytest.approx([2] * 4)
+
+
+def job_with_a_guest(run, tmp_path, **read):
+    inputs = {"in": {"from": "files.out", **read}}
+    with (
+        run.join("model", grid=grid_of(4)) as link,
+        attach("analyst", inputs, grid=grid_of(4), run=run.dir) as guest,
+    ):
+        job(run, tmp_path, (2, 2), "0").result()
+        link.get("in", 0, timeout=60), guest.get("in", 0, timeout=60)
+
+
+def test_so_does_one_that_a_guest_of_an_earlier_job_has_filled(start_run, tmp_path):
+    run = start_run(run_file())
+    job_with_a_guest(run, tmp_path, fill="nearest")
+    run.down()
+    run.up()
+    for _ in ("in a usual job", "in one that begins with a carryover"):
+        said = refusal(job(run, tmp_path, (2, 0), "1d"))
+        assert "the guest analyst.in fills" in said and "--remask" in said
+        assert not (run.dir / "widen").exists()
+        up_anew(run)
+    up_anew(run, "--remask")
+    job(run, tmp_path, (2, 0), "1d").result()
+    with run.join("model", grid=grid_of(4)) as link:
+        assert link.get("in", DAY, timeout=60)["x"][0].tolist() == pytest.approx([2] * 4)
+
+
+@pytest.mark.parametrize("is_viewer", [False, True])
+def test_a_viewer_or_a_plain_guest_holds_back_no_mask(is_viewer, start_run, tmp_path):
+    run = start_run(run_file())
+    with RunHandle(run.dir).as_viewer() if is_viewer else nullcontext():
+        job_with_a_guest(run, tmp_path, method="nearest" if is_viewer else "conservative")
+    up_anew(run)
     job(run, tmp_path, (2, 0), "1d").result()
     with run.join("model", grid=grid_of(4)) as link:
         assert link.get("in", DAY, timeout=60)["x"][0].tolist() == pytest.approx([2] * 4)

@@ -49,8 +49,13 @@ def refuse_changing_reads(handle: RunHandle, component: str, grid: str, found: s
     A masked cell is filled, or left out of a stencil. An unmasked one that has no value is missing.
     `found` says which values the mask hides. With `--remask`, the user has accepted the change.
     """
-    components = {} if handle.may_remask(component) else handle.spec().components
-    for whole in (each for c in components for each in inputs_of(components, c).values()):
+    if handle.may_remask(component):
+        return
+    components = handle.spec().components
+    inputs = [each for name in components for each in inputs_of(components, name).values()]
+    # A stop drops all guests, and those that follow a chain of jobs attach again.
+    inputs += handle.recent_guest_inputs(before_edit=handle.carried_spec(component) is not None)
+    for whole in inputs:
         for part in whole.each_part():
             if (part.producer, part.output.grid) != (component, grid):
                 continue
@@ -62,8 +67,9 @@ def refuse_changing_reads(handle: RunHandle, component: str, grid: str, found: s
                 change = "interpolates around masked cells, which would instead count as missing"
             else:
                 continue
+            who = whole.key if whole.consumer in components else f"the guest {whole.key}"
             raise ConfigError(
-                f"{found} But {whole.key} {change} in the records that have no value there. To "
+                f"{found} But {who} {change} in the records that have no value there. To "
                 "accept that, start the job with --remask. To go on without those values, give "
                 "the stand-in --keep-mask."
             ) from None

@@ -307,6 +307,10 @@ def declare_role(folder: RunFolder, component: str, role: Literal["stand-in", "a
     _ask(folder, m.DeclareRole(1, component, role), _REWIND + folder.manifest().run.lost)
 
 
+def declare_regional(folder: RunFolder, component: str) -> None:
+    _ask(folder, m.DeclareRegional(1, component), _REWIND + folder.manifest().run.lost)
+
+
 def declare_eastward(folder: RunFolder, component: str, fields: Mapping[str, set[str]]) -> None:
     run, named = folder.manifest().run, {key: sorted(each) for key, each in fields.items() if each}
     note = EastwardFields(run.components[component].command, named) if named else None

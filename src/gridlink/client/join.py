@@ -10,6 +10,7 @@ from math import ceil
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
+from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from gridlink.client.checkpoint import take_no_more
@@ -220,6 +221,8 @@ def attach(
     folder = find_folder(run)
     manifest = folder.manifest()
     spec = guest(manifest.run, name, ranks, inputs, why_no_shares)
+    if _role.get() == "viewer":
+        spec = replace(spec, command="gridlink view")  # So that it holds back no wider mask.
     check_world(name, ranks)
     rank = find_rank(name, ranks, rank)
     locator = RunLocator.of_rank(folder, manifest, name, rank)

@@ -58,8 +58,8 @@ class RegionCheck:
             from gridlink.cluster.metadata import COMMON
 
             record = admin.browse(folder, max(20, self._run.lost), COMMON).components[producer]
-            if record.registration == "sealed":
-                is_stand_in = record.timeless or own_program(spec) == "stand-in"
-                cells = joined_cells(folder, producer) if is_stand_in else {}
-                self._from_brokers[producer] = regions_of(cells)
+            # One that an earlier release began declares its region only when it next joins.
+            is_stand_in = record.is_regional or record.timeless or own_program(spec) == "stand-in"
+            if record.registration == "sealed" and is_stand_in:
+                self._from_brokers[producer] = regions_of(joined_cells(folder, producer))
         return self._from_brokers.get(producer, {})

@@ -145,6 +145,12 @@ class DeclareEastward(Request):
     fields: EastwardFields | None
 
 
+class DeclareRegional(Request):
+    """A stand-in is about to join with only a region of some grid. It stands until an edit."""
+
+    component: str
+
+
 class Finish(Request):
     """All the processes of a machine's share have exited well, after so many restarts."""
 
