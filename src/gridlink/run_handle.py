@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Collection, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import partial
 from math import inf
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -22,7 +23,7 @@ from gridlink.client.joining.stored_grids import (
 )
 from gridlink.client.latest import latest
 from gridlink.client.link import Link
-from gridlink.client.presence import fence_for, learn_starts
+from gridlink.client.presence import claimant_of, fence_for
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, couplings
@@ -40,12 +41,12 @@ from gridlink.launch.supervision import notice, staying
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.upgrade.archive_drafts import StoredDrafts
 from gridlink.upgrade.grids import Reading, deferring_refusals, readings
+from gridlink.upgrade.lives import EarlierFolder
 from gridlink.util.fence import Fence
-from gridlink.util.lives import Course
+from gridlink.util.outside.claims import Claimant
 from gridlink.util.starts import Past
 from gridlink.wire import widening
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.identity import Home, home_at, is_at_home, original_of
 from gridlink.wire.records import STOPPED
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import Status
@@ -95,36 +96,21 @@ class RunHandle:
         if self.stopped:
             raise STOPPED.error()
 
-    def fence(self, link: Link, folder: Path, passes: str) -> Fence:
-        """A way into the folder that is closed to this link once another has its rank."""
-        return fence_for(link, folder, passes)
+    def claimant(self, timeout: float = 10) -> Claimant:
+        """The run's folder, as its archives and recordings see it."""
+        return claimant_of(self._folder, partial(self.past, timeout))
 
-    def learn_starts(self, link: Link, timeout: float | None = None) -> Course | None:
-        """Has the folder learn from the run which earlier writers were of its history."""
-        return learn_starts(link, timeout)
+    def fence(self, link: Link, folder: Path, passes: str) -> tuple[Claimant, Fence]:
+        """A way into the folder that is closed to this link once another has its rank."""
+        return fence_for(link, self.claimant(link.run.stalled), folder, passes)
+
+    def earlier_folder(self) -> EarlierFolder:
+        """What the folder knows of the archivers of earlier releases."""
+        return EarlierFolder(self._folder)
 
     def await_finality(self, link: Link) -> None:
         """For a guest that has made its last read: wait while this job may yet rewind past that."""
         await_finality(link)
-
-    def history(self, timeout: float = 10) -> tuple[tuple[str, ...], tuple[int, ...]]:
-        """The `run_id` of each run that it is a copy of, and last its own; and its rewinds."""
-        record = admin.browse(self._folder, timeout, ("run",)).run
-        return (*record.identity.copy_of, record.identity.run), record.rewinds
-
-    def last_history(self) -> tuple[tuple[str, ...], tuple[int, ...]]:
-        """The same, also with no brokers. A folder that may be an unstarted copy names no run."""
-        manifest = self._folder.manifest()
-        if not (manifest.home and is_at_home(self.path, manifest.home)):
-            return (), ()
-        if locks.running(self._folder) and not self.stopped:
-            return self.history()
-        if (identity := manifest.identity) and identity.run:
-            has_records = self._folder.store_file.exists()
-            rewinds = self.stored_rewinds() if has_records else self.last_status().rewinds
-            return (*identity.copy_of, identity.run), tuple(rewinds)
-        identity, noted = self._folder.served(), stop_note.read(self._folder).rewinds
-        return ((), ()) if noted is None else ((*identity.copy_of, identity.run), noted)
 
     def past(self, timeout: float = 10) -> Past:
         """Its seal name, and every start and rewind. A stopped run's folder knows them too."""
@@ -178,37 +164,10 @@ class RunHandle:
         return self._folder.token()
 
     @property
-    def is_copy(self) -> bool:
-        """Whether the run began as a copy or a branch of another."""
-        identity = self._folder.manifest().identity
-        return bool(identity and identity.copy_of)
-
-    @property
     def is_apart(self) -> bool:
         """Whether it is one machine's own folder, of a run whose machines share none."""
         identity = self._folder.manifest().identity
         return bool(identity and not identity.run)
-
-    @property
-    def folder_id(self) -> str:
-        """Tells the run's folder from a copy, and from another machine's. A backup has the same."""
-        home = self._folder.manifest().home
-        return home.nonce if home else ""
-
-    @property
-    def inode(self) -> str:
-        """Tells the run's folder from a backup too, even one that was given its freed inode."""
-        home = home_at(self.path, "")
-        return f"{home.inode}-{home.inode_generation}"
-
-    def find_other(self, folder_id: str, near: str) -> Path | None:
-        """Another folder with that `folder_id`, if it is at that path, or beside it or this one."""
-        return original_of(self.path, Home(os.fsencode(near), 0, 0, folder_id), search=True)
-
-    @property
-    def crossing(self) -> str:
-        """New whenever the folder has come to another file system, by a move or as a copy."""
-        return self._folder.manifest().crossing
 
     def log_file(self, name: str) -> Path:
         """Of a broker or a component."""

@@ -16,6 +16,7 @@ from gridlink.apps.archive.archiver import archive
 from gridlink.apps.archive.drafts import Drafts
 from gridlink.apps.consumer import Consumer
 from gridlink.wire.folder import RunFolder
+from tests.apps.adoption import adopt, refused_rewind
 from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_histories import NO_LAND, means, put_daily, rewind
@@ -55,9 +56,12 @@ def even_job(run, days, out, value=0, count=2):
     return run
 
 
-def restore(run, tmp_path):
+def restore(run, tmp_path, adopts=True):
+    """By default, the user then gives the restored folder its outside files."""
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
+    if adopts:
+        adopt(run)
     return run
 
 
@@ -149,7 +153,7 @@ def test_a_copy_with_its_own_folder_leaves_them_to_its_original(start_run, tmp_p
 
 
 @pytest.mark.parametrize("went_on", [False, True], ids=["moved", "copied"])
-def test_on_another_file_system_it_rewinds_no_file_of_its_original(start_run, tmp_path, went_on):
+def test_on_another_file_system_it_rewinds_no_file_unasked(start_run, tmp_path, went_on):
     run = even_job(start_run(TWO_RANKS), range(4), out := tmp_path / "a")
     other = start_run(TWO_RANKS, up=False)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
@@ -159,9 +163,10 @@ def test_on_another_file_system_it_rewinds_no_file_of_its_original(start_run, tm
             job(run, [4], out)
         (tmp_path / "far/away").mkdir(parents=True)
         run.dir.rename(tmp_path / "far/away/elsewhere")
-        rewind(other, "2d")
-        assert job(other, [2], out, value=100) == [went_on] * 2
-    assert means(out) == (list(range(5)) if went_on else [0, 1, 102])
+        refused_rewind(other, "2d", out)
+        adopt(other), rewind(other, "2d")
+        assert job(other, [2], out, value=100) == [0, 0]
+    assert (means(out), means(out / "rewound")) == ([0, 1, 102], [*range(2, 4 + went_on)])
 
 
 def test_after_a_rewind_only_those_before_the_cut_are_finished(start_run, tmp_path):
@@ -238,6 +243,7 @@ def test_an_original_is_refused_in_its_own_folder_once_a_copy_has_written_there(
     even_job(copy, range(2, 4), out)
     hidden.rename(run.folder.manifest_file)
     assert job(run, range(2, 5), out) == [1, 1]
+    assert means(out) == [*range(4)]
 
 
 def test_a_guest_of_a_copy_goes_on_in_its_archive_after_a_gap(start_run):

@@ -9,13 +9,18 @@ from pathlib import Path
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from gridlink import RunHandle
 from gridlink.apps.archive.archiver import archive
 from gridlink.apps.archive.ranks import Ranks
 from gridlink.apps.consumer import Consumer
+from gridlink.launch.rewind import rewind as rewind_records
 from gridlink.status import RankStatus
 from gridlink.util.fence import Fence, Life, as_visitor, in_place
+from gridlink.util.outside import manifest
+from tests.apps.adoption import adopt, as_left_by, asked
+from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import even_job
 from tests.apps.test_archive_files_moved_away import MEANS, to_tape
@@ -95,18 +100,19 @@ def test_a_close_from_before_the_producer_went_on_ends_no_other_rank(start_run):
     assert means(run.dir / "archive") == [0, 1, 2, 3]
 
 
-@pytest.mark.parametrize("is_noted", [True, False], ids=["", "as 0.6.0 left it"])
-def test_a_copy_gets_the_archive_only_once_its_original_is_gone(start_run, tmp_path, is_noted):
+@pytest.mark.parametrize("release", ["", "0.7.0", "0.6.0"])
+def test_a_copy_gets_the_archive_only_once_its_original_is_gone(start_run, tmp_path, release):
     run, options = start_run(MEANS, up=False), ("--out", out := tmp_path / "out")
-    daily_job(run, [0, 1], *options).result()
+    daily_job(run, [0, 1], *options).result(), as_left_by(release, run, out)
     copy = copy_of(start_run, run, MEANS)
     copy.dir = copy.dir.rename(run.dir.with_name("member"))
     copy.folder = type(run.folder)(copy.dir)
-    for note in () if is_noted else out.glob(".gridlink/*/*.home"):
-        note.unlink()
-    assert f"the one in {run.dir}" in daily_job(copy, [2], *options, value=100).output
+    said = daily_job(copy, [2], *options, value=100).output
+    assert ("did not note where" if release == "0.6.0" else f"the one in {run.dir}") in said
     assert means(out) == [0, 1]
     shutil.rmtree(run.dir)
+    if release == "0.6.0":
+        adopt(copy, out)
     daily_job(copy, [3], *options, value=100).result()
     assert means(out) == [0, 1, 102, 103]
 
@@ -138,7 +144,7 @@ def test_a_frozen_rank_keeps_its_sign_until_its_successor_has_joined(start_run):
 
 def frozen_in_taking_back(run, text):
     daily_job(run, range(6)).result()
-    rewind(run, "4d")
+    rewind_records(run.folder, 4 * DAY)
     with edit(run, text).up().join("ocean", grid=NORTHERN) as ocean:
         put_daily(ocean, [4], 100)
     first = run.spawn(freeze_at_a_sync, "rewound", 1, "netcdf4")
@@ -156,7 +162,7 @@ def test_one_that_freezes_as_it_takes_files_back_holds_up_no_successor(start_run
 def test_nor_does_one_that_freezes_over_a_removed_inputs_files(start_run):
     run = start_run(MEANS, up=False)
     daily_job(run, range(32), "--monthly").result()
-    rewind(run, "30d")
+    rewind_records(run.folder, 30 * DAY)
     edit(run, MEANS.replace("inputs.sea", "inputs.top")).up()
     with run.join("ocean", grid=NORTHERN) as ocean:
         put_daily(ocean, [30], 100)
@@ -171,12 +177,12 @@ def test_nor_does_one_that_freezes_over_a_removed_inputs_files(start_run):
 def test_a_visitor_that_kept_a_rank_waiting_changes_nothing_until_its_next_turn(
     tmp_path, monkeypatch
 ):
-    def work(root):
-        seen.append(text := (root / "file").read_text())
+    def work(fence):
+        seen.append(text := (fence.root / "file").read_text())
         if len(seen) == 1:
             with opened_fence(tmp_path).turn():
                 (tmp_path / "file").write_text("new")
-        (root / "file").write_text(f"{text} and visited")
+        (fence.root / "file").write_text(f"{text} and visited")
 
     monkeypatch.setattr("gridlink.util.fence._PATIENCE", 0)
     (tmp_path / "file").write_text("old")
@@ -216,24 +222,29 @@ def test_a_revocation_that_was_cut_short_still_takes_away_an_open_file(tmp_path)
 
 @pytest.mark.parametrize("at_once", [True, False], ids=["side by side", "with the files on tape"])
 def test_twins_with_one_run_id_do_not_mix_an_archive(start_run, tmp_path, at_once):
-    def waiting_archiver():
-        rank, ocean = start_archiver(run.up(), *options), run.join("ocean", grid=NORTHERN)
-        wait_until(lambda: not rank.alive or any("get" in r.call for r in run.status().ranks))
-        return rank, ocean
+    """Neither finds the other where the archive says, since that has moved since it wrote."""
+
+    def move(each, home):
+        each.dir = shutil.move(each.dir, home)
+        each.folder = type(run.folder)(home)
 
     run, options = start_run(MEANS, up=False), ("--out", out := tmp_path / "out")
     daily_job(run, [0, 1], *options).result()
     twin = copy_of(start_run, run, MEANS)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
         (tmp_path / "far/away").mkdir(parents=True)
-        for each, home in (twin, Path(place, "twin")), (run, tmp_path / "far/away/original"):
-            each.dir = shutil.move(each.dir, home)
-            each.folder = type(run.folder)(home)
-        early = at_once and waiting_archiver()
+        move(twin, Path(place, "twin")), move(run, tmp_path / "far/away/original")
+        if at_once:
+            rank, ocean = start_archiver(run.up(), *options), run.join("ocean", grid=NORTHERN)
+            wait_until(lambda: any("get" in each.call for each in run.status().ranks))
+            page = manifest.read(out, "sea")  # As if the twin's machine could not see that path.
+            manifest.write(out, "sea", replace(page, holder=replace(page.holder, folder=b"/none")))
         daily_job(twin, [2, 3], *options, value=100).result()
-        at_once or to_tape(out)
-        rank, ocean = early or waiting_archiver()
+        move(twin, Path(place, "moved"))
+        if not at_once:
+            to_tape(out), adopt(asked(run, out), "--none")
+            rank, ocean = start_archiver(run.up(), *options), run.join("ocean", grid=NORTHERN)
         with ocean:
             put_daily(ocean, [2])
-    assert rank.wait() == 1 and "from another run" in rank.output
+        assert rank.wait() == 1 and "from another run" in rank.output
     assert means(out) == [0, 1, 102, 103] * at_once

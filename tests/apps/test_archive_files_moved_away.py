@@ -4,6 +4,9 @@ import shutil
 
 import pytest
 
+from tests.apps.adoption import (
+    forget_which_starts_wrote,
+)
 from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import even_job, job, restore, without_rank_1
@@ -99,8 +102,7 @@ def test_a_day_that_is_made_again_gets_the_cells_of_a_rank_over_land(start_run, 
     in_turn(range(2))
     shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
     in_turn([2])
-    shutil.copytree(run.dir / "lives", tmp_path / "backup/lives", dirs_exist_ok=True)
-    to_tape(out)
+    to_tape(out), forget_which_starts_wrote(out)
     restore(run, tmp_path)  # As after a power cut.
     in_turn([2, 3])
     assert means(out) == [2, 3]

@@ -10,6 +10,12 @@ import pytest
 import xarray
 
 from gridlink.wire.folder import RunFolder
+from tests.apps.adoption import (
+    adopt,
+    as_left_by,
+    forget_which_starts_wrote,
+    refused_rewind,
+)
 from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import compress_with_loss, restore
@@ -162,18 +168,17 @@ def test_a_backup_keeps_no_file_of_a_later_rewind_to_before_it(start_run, tmp_pa
     assert means(tmp_path / "out") == [0, 1, 4]
 
 
-@pytest.mark.parametrize("is_noted", [True, False], ids=["", "as 0.6.0 left it"])
-def test_entries_that_a_refreshed_backup_kept_repeat_no_rewind(start_run, is_noted):
+@pytest.mark.parametrize("release", ["0.7.0", "0.6.0"])
+def test_entries_that_a_refreshed_backup_kept_repeat_no_rewind(start_run, release):
     daily_job(run := start_run(MEANS, up=False), range(4)).result()
-    entries = list(run.dir.glob("archive/.gridlink/sea.writers/*.0"))
+    as_left_by(release, run, out := run.dir / "archive")
+    entries = list(out.glob(".gridlink/sea.writers/*.0"))
     rewind(run, "2d")
-    daily_job(run, range(2, 6)).result()
+    daily_job(run, range(2, 6)).result(), as_left_by(release, run, out)
     for entry in entries:
         entry.touch()
-    for note in () if is_noted else run.dir.glob("archive/.gridlink/*/*.rewinds"):
-        note.unlink()
     daily_job(run, [6]).result()
-    assert entries and means(run.dir / "archive") == [*range(7)]
+    assert entries and means(out) == [*range(7)]
 
 
 def test_a_restored_run_may_later_move_to_another_file_system(start_run, tmp_path):
@@ -186,7 +191,7 @@ def test_a_restored_run_may_later_move_to_another_file_system(start_run, tmp_pat
         subprocess.run(["mv", run.dir, place], check=True)
         run.dir = Path(place, run.dir.name)
         run.folder = RunFolder(run.dir)
-        rewind(run, "4d")
+        refused_rewind(run, "4d", tmp_path / "out"), adopt(run), rewind(run, "4d")
         daily_job(run, [4], *options, value=100).result()
     assert means(tmp_path / "out") == [0, 1, 2, 3, 104]
 
@@ -207,6 +212,35 @@ def test_a_guest_that_attaches_late_to_a_backup_keeps_no_abandoned_day(start_run
     assert means(tmp_path / "out", "ocean_surface") == [0, 1, *range(attach, 10)]
 
 
+@pytest.mark.parametrize("format", ["netcdf4", "zarr"])
+@pytest.mark.parametrize("has_gone_on", [False, True], ids=["at once", "a job later"])
+def test_a_return_to_a_newer_backup_keeps_no_day_of_a_trial_by_0_6_0(
+    start_run, tmp_path, format, has_gone_on
+):
+    def old_job(days, value=0):
+        daily_job(run, days, *options, value=value).result(), as_left_by("0.6.0", run, out)
+
+    run, out = start_run(MEANS, up=False), tmp_path / "out"
+    options = "--format", format, "--out", out
+    old_job([0, 1]), back_up(run, tmp_path), old_job([2, 3])
+    shutil.copytree(run.dir, tmp_path / "newer", symlinks=True)
+    adopt(restore(run, tmp_path, adopts=False), out), old_job([2, 3], 100)
+    (tmp_path / "newer").rename(tmp_path / "backup"), restore(run, tmp_path, adopts=False)
+    if has_gone_on:  # That release saw nothing wrong.
+        (aside := tmp_path / "aside").mkdir()
+        trial = [each.rename(aside / each.name) for each in out.glob(".gridlink/*/*.life")]
+        adopt(run, out), old_job([4])
+        for each in trial:
+            each.rename(next(out.glob(".gridlink/sea-*")) / each.name)
+    rank = daily_job(run, [5] if has_gone_on else [4], *options)
+    assert rank.wait() == 1 and "gridlink adopt" in rank.output
+    adopt(run, out), daily_job(run, [], *options).result()
+    found = (
+        opened(out / "sea.zarr").x.mean(["lat", "lon"]).values if format == "zarr" else means(out)
+    )
+    assert [each for each in found if not np.isnan(each)] == [0, 1, 4, 5][: 3 + has_gone_on]
+
+
 def test_a_return_to_a_newer_backup_keeps_no_day_of_a_trial(start_run, tmp_path):
     run, options = start_run(MEANS, up=False), ("--monthly", "--out", out := tmp_path / "out")
     daily_job(run, range(2), *options).result()
@@ -219,15 +253,14 @@ def test_a_return_to_a_newer_backup_keeps_no_day_of_a_trial(start_run, tmp_path)
     assert (means(out), means(out / "monthly")) == ([0, 1, *range(6, 31)], [15])
 
 
-@pytest.mark.parametrize("is_noted", [True, False], ids=["", "as 0.6.0 left it"])
-def test_an_input_that_returns_after_a_backup_keeps_no_abandoned_day(start_run, tmp_path, is_noted):
+@pytest.mark.parametrize("release", ["", "0.7.0", "0.6.0"])
+def test_an_input_that_returns_after_a_backup_keeps_no_abandoned_day(start_run, tmp_path, release):
     run, options = start_run(MEANS, up=False), ("--out", out := tmp_path / "out")
-    daily_job(run, range(2), *options).result()
+    daily_job(run, range(2), *options).result(), as_left_by(release, run, out)
     back_up(at_cut(run, 2), tmp_path)
-    daily_job(run, range(2, 6), *options).result()
-    for signature in () if is_noted else out.glob(".gridlink/*/*.life"):
-        signature.write_text("")
-    edit(restore(run, tmp_path), MEANS.replace("inputs.sea", "inputs.top"))
+    daily_job(run, range(2, 6), *options).result(), as_left_by(release, run, out)
+    adopt(restore(run, tmp_path, adopts=False), out)
+    edit(run, MEANS.replace("inputs.sea", "inputs.top"))
     daily_job(run, [2, 3], *options, value=100).result()
     daily_job(edit(at_cut(run, 4), MEANS), [4, 5], *options, value=100).result()
     assert means(out) == [0, 1, 104, 105]
@@ -237,7 +270,7 @@ def test_an_input_that_returns_after_a_backup_keeps_no_abandoned_day(start_run, 
 def test_a_removed_input_that_0_6_0_wrote_loses_just_its_abandoned_days(start_run, lag):
     text = MEANS.replace('lag = "1d"', f"lag = {lag}")
     daily_job(run := start_run(text, up=False), range(6)).result()
-    (run.dir / "archive/.gridlink/sea.writers/ends").unlink()
+    as_left_by("0.6.0", run, run.dir / "archive")
     rewind(run, "4d")
     daily_job(edit(run, text.replace("inputs.sea", "inputs.top")), [4]).result()
     files = sorted(run.dir.glob("archive/sea_*.nc"))
@@ -312,18 +345,18 @@ def test_days_that_are_made_again_without_monthly_leave_no_old_totals(start_run,
     daily_job(run, range(3), "--monthly", *options).result(), back_up(run, tmp_path)
     daily_job(run, [3, 4], "--monthly", *options, value=100).result()
     if cause == "power cut":
-        shutil.copytree(run.dir / "lives", tmp_path / "backup/lives", dirs_exist_ok=True)
+        forget_which_starts_wrote(out)
     daily_job(restore(run, tmp_path), [3, 4], *options).result()
     daily_job(run, range(5, 31), "--monthly", *options).result()
     assert means(out / "monthly") == [15]
 
 
-@pytest.mark.parametrize("is_noted", [True, False], ids=["", "as 0.6.0 left it"])
-def test_a_backups_later_files_go_though_its_next_job_has_no_read(start_run, tmp_path, is_noted):
+@pytest.mark.parametrize("release", ["", "0.7.0", "0.6.0"])
+def test_a_backups_later_files_go_though_its_next_job_has_no_read(start_run, tmp_path, release):
     run, options = start_run(MEANS, up=False), ("--monthly", "--out", out := tmp_path / "out")
-    daily_job(run, range(3), *options).result(), back_up(run, tmp_path)
-    daily_job(run, range(3, 32), *options).result()
-    for signature in () if is_noted else out.glob(".gridlink/*/*.life"):
-        signature.write_text("")
-    daily_job(restore(run, tmp_path), [], *options).result()
+    daily_job(run, range(3), *options).result(), as_left_by(release, run, out)
+    back_up(run, tmp_path)
+    daily_job(run, range(3, 32), *options).result(), as_left_by(release, run, out)
+    adopt(restore(run, tmp_path, adopts=False), out)
+    daily_job(run, [], *options).result()
     assert (means(out), means(out / "monthly")) == ([0, 1, 2], [])

@@ -19,6 +19,7 @@ from gridlink.apps.consumer import Consumer
 from gridlink.config.coupling import couplings
 from gridlink.config.runfile import parse
 from tests.apps import ocean
+from tests.apps.adoption import adopted
 from tests.apps.ocean import DAY, OCEAN
 from tests.apps.test_archive import assert_daily_means, dataset, start_archiver, with_archiver
 from tests.apps.test_archive_jobs import await_draft, copy_of, job, names
@@ -100,7 +101,7 @@ def test_a_restored_backup_takes_back_the_later_files(start_run, tmp_path, value
         daily_job(run, [4], *options).result()
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
-    rank = daily_job(run, range(2, 4), *options, value=value)
+    rank = daily_job(adopted(run, tmp_path / "out"), range(2, 4), *options, value=value)
     rank.result()
     assert means(tmp_path / "out") == [0, 1, value + 2, value + 3]
     assert {*means(tmp_path / "out/rewound")} == {2, 3, 4}
@@ -124,6 +125,10 @@ def test_a_copy_that_is_rewound_takes_back_its_own_archive(start_run):
     assert means(run.dir / "archive") == [0, 1, 2, 3]
 
 
+def joined_pids(run):
+    return {rank.pid for rank in run.status().ranks}
+
+
 def join_halves(run):
     return [run.join("ocean", r, grid=NORTHERN, cells=cells) for r, cells in enumerate(HALVES)]
 
@@ -139,7 +144,7 @@ def test_a_rank_over_land_leaves_no_drafts_ahead_and_takes_every_checkpoint(star
         put_daily(sea, range(first, last))
         wait_until(lambda last=last: len(names(out)) == last)
         wait_until(lambda last=last: run.status().components[1].restart_time == last * DAY)
-        wait_until(lambda: len(list(run.dir.glob("lives/*/*"))) == len(run.processes))  # all joined
+        wait_until(lambda ranks=ranks: {r.pid for r in ranks} <= joined_pids(run))
         wait_until(lambda: not list(out.glob(".gridlink/*/drafts/*.step*")))
         run.down()
         results(ranks)

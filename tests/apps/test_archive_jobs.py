@@ -7,6 +7,7 @@ import pytest
 import xarray
 
 from tests.apps import ocean
+from tests.apps.adoption import adopt, asked
 from tests.apps.ocean import DAY, PERIOD
 from tests.apps.test_archive import assert_daily_means, dataset, start_archiver, with_archiver
 from tests.harness import results, wait_until
@@ -52,6 +53,8 @@ def test_of_two_branches_with_one_archive_the_second_is_refused(
     results(job(ahead, 2, 3, "--out", out))
     (hidden / "sight").rename(second.dir)
     meanwhile = ahead.dir.rename(ahead.dir if is_seen else hidden / "sight")
+    if not is_seen:
+        adopt(asked(second, out), "--none")
     for days in ((2, 5), (5, 5)):  # A restart changes nothing.
         for rank in job(second, *days, "--out", out):
             assert rank.wait() == 1
@@ -86,7 +89,16 @@ def test_but_not_with_an_outside_one_that_its_original_needs(start_run, tmp_path
     assert rank.wait() == 1 and "the one in" in rank.output
 
 
-def test_nor_with_one_that_its_original_has_left_for_another(start_run, tmp_path):
+def test_a_copy_goes_on_with_its_own_copy_of_an_outside_archive(start_run, tmp_path):
+    run = start_run(text := with_archiver(2))
+    results(job(run, 0, 2, "--out", out := run.path / "out"))
+    copy, own = copy_of(start_run, run, text), shutil.copytree(out, tmp_path / "own")
+    for each, folder, last in (copy, own, 3), (run, out, 4):
+        results(job(each, 2, last, "--out", folder))
+        assert_daily_means(dataset(folder), range(last))
+
+
+def test_it_gets_none_that_its_original_has_left_for_another(start_run, tmp_path):
     run = start_run(text := with_archiver(1))
     results(job(run, 0, 2, "--out", out := tmp_path / "out"))
     copy = copy_of(start_run, run, text)

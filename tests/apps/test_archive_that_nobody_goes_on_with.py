@@ -5,6 +5,7 @@ import shutil
 import signal
 import sys
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -12,11 +13,11 @@ import pytest
 import xarray
 
 from gridlink import RunHandle, attach
-from gridlink.apps.archive.folders import has_written
+from gridlink.apps.archive.retired import take_back_elsewhere
 from gridlink.apps.archive.zarr_store import rejoin
 from gridlink.cli.abandoned_files import take_back
-from gridlink.wire import identity
 from gridlink.wire.folder import RunFolder
+from tests.apps.adoption import adopt, as_left_by, refused_rewind
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_files_moved_away import MEANS
@@ -25,7 +26,7 @@ from tests.apps.test_archive_formats import opened
 from tests.apps.test_archive_histories import NORTHERN, daily_job, put_daily, rewind
 from tests.apps.test_archive_jobs import copy_of
 from tests.grids.gridfiles import EAST, NORTH, write
-from tests.harness import PATIENCE, cli, gridlink_command, wait_until
+from tests.harness import PATIENCE, gridlink_command, wait_until
 from tests.runs.test_edits import edit, lenient
 
 CRASHES_AT_ITS_END = """
@@ -81,7 +82,7 @@ def test_they_return_with_a_backup_from_before_the_rewind(start_run, tmp_path, f
     back_up(run, tmp_path), rewind(run, "30d")
     daily_job(run, [30, 31], *options, tmp_path / "trial", value=100).result()
     assert (days(old), days(old / "monthly")) == ([*range(30)], [])
-    daily_job(restore(run, tmp_path), [32], *options, old).result()
+    daily_job(restore(run, tmp_path, adopts=False), [32], *options, old).result()
     assert (days(old), days(old / "monthly")) == ([*range(33)], [15])
 
 
@@ -90,7 +91,8 @@ def test_a_trial_from_an_older_backup_leaves_the_first_folder_alone(start_run, t
     daily_job(run, range(4), "--out", old).result()
     back_up(run, tmp_path)
     daily_job(run, [4], "--out", old).result()
-    rewind(restore(run, tmp_path), "2d")
+    refused_rewind(restore(run, tmp_path, adopts=False), "2d", old)
+    adopt(run, "--none"), rewind(run, "2d")
     daily_job(run, [2], "--out", tmp_path / "trial", value=100).result()
     assert days(old) == [*range(5)]
 
@@ -107,7 +109,7 @@ def test_so_does_a_copy_that_is_rewound(start_run, tmp_path, is_far):
             (tmp_path / "far/away").mkdir(parents=True)
             run.dir.rename(tmp_path / "far/away/elsewhere")
         for _ in "before its first start", "and after":
-            rewind(copy, "2d")
+            refused_rewind(copy, "2d", out) if is_far else rewind(copy, "2d")
             copy.up().down()
     assert days(out, "ocean_surface") == [*range(4)]
 
@@ -130,7 +132,7 @@ def test_a_guests_days_return_with_the_next_job_of_a_backup_that_was_never_rewou
     run = start_run(f'{OCEAN}command = "{sys.executable} o.py"', up=False)
     (run.path / "o.py").write_text(CRASHES_AT_ITS_END.partition("    wait_until(")[0])
     guest_job(run, range(4), "--out", tmp_path / "out")
-    back_up(run, tmp_path), rewind(run, "2d"), restore(run, tmp_path)
+    back_up(run, tmp_path), rewind(run, "2d"), restore(run, tmp_path, adopts=False)
     run.start(gridlink_command("run", run.file, "--dir", run.dir)).result()
     assert days(tmp_path / "out", "ocean_surface") == [*range(4)]
 
@@ -159,11 +161,11 @@ def test_a_store_that_has_gone_on_is_not_rejoined_with_what_was_cut_off(start_ru
     assert days(out, "ocean_surface") == [0, 1, 102]
 
 
-def test_a_visitor_that_lacks_a_rewind_takes_back_nothing(start_run, monkeypatch):
-    guest_job(run := start_run(OCEAN, up=False), range(4), "--lag", "1d"), rewind(run, "2d")
-    guest_job(run, [2, 3], "--lag", "1d", value=100)
-    monkeypatch.setattr(RunHandle, "stored_rewinds", lambda _: ())
-    take_back(RunHandle(run.dir))
+def test_a_machine_that_lacks_a_rewind_takes_back_nothing(start_run):
+    guest_job(run := start_run(OCEAN, up=False), range(4), "--lag", "1d")
+    old = (handle := RunHandle(run.dir)).past()
+    rewind(run, "2d"), guest_job(run, [2, 3], "--lag", "1d", value=100)
+    take_back_elsewhere(handle, replace(handle.claimant(), past=lambda: old, is_apart=True))
     assert days(run.dir / "archive", "ocean_surface") == [0, 1, 102, 103]
 
 
@@ -171,8 +173,8 @@ def test_a_copy_in_its_originals_place_leaves_that_ones_archive_alone(start_run,
     daily_job(run := start_run(MEANS, up=False), range(4), "--out", tmp_path / "old").result()
     (tmp_path / "far/away").mkdir(parents=True)
     shutil.copytree(run.dir.rename(tmp_path / "far/away/control"), run.dir, symlinks=True)
-    rewind(run, "2d")
-    assert "left as it is" in daily_job(run, [2], "--out", tmp_path / "new", value=100).result()
+    refused_rewind(run, "2d", tmp_path / "old"), adopt(run, "--none"), rewind(run, "2d")
+    daily_job(run, [2], "--out", tmp_path / "new", value=100).result()
     assert days(tmp_path / "old") == [*range(4)]
     shutil.rmtree(tmp_path / "far/away/control")
     daily_job(run, [3], "--out", tmp_path / "new", value=100).result()
@@ -186,39 +188,57 @@ def moved(run, place):
     return run
 
 
-def test_a_folder_that_is_given_the_writers_freed_inode_has_not_written(start_run, monkeypatch):
-    """No test can make a file system use an inode again, so only its generation is changed."""
-    out = (run := start_run(OCEAN, up=False)).path / "out"
-    guest_job(run, range(4), "--out", out)
-    assert has_written(RunHandle(run.dir), out)
-    monkeypatch.setattr(identity, "_inode_generation", lambda _: -1)
-    assert not has_written(RunHandle(run.dir), out)
+@pytest.mark.parametrize("history", ["restored", "moved to another disk", "from before a job"])
+def test_a_rewind_of_a_folder_that_was_written_anew_waits_for_the_word(
+    start_run, tmp_path, history
+):
+    guest_job(run := start_run(OCEAN, up=False), range(4), "--out", out := tmp_path / "out")
+    back_up(run, tmp_path)
+    if history == "from before a job":
+        guest_job(run, range(4, 8), "--out", out)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        moved(run, place) if "moved" in history else restore(run, tmp_path, adopts=False)
+        refused_rewind(run, "2d", out), adopt(run), rewind(run, "2d")
+    assert days(out, "ocean_surface") == [0, 1]
 
 
-def test_so_does_a_copy_of_one_that_has_just_moved_to_another_disk(start_run, tmp_path):
+def test_so_does_that_of_a_restored_run_whose_archive_is_on_another_file_system(
+    start_run, tmp_path
+):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
+        guest_job(run := start_run(OCEAN, up=False), range(4), "--out", out := Path(place))
+        back_up(run, tmp_path), refused_rewind(restore(run, tmp_path, adopts=False), "2d", out)
+        adopt(run), rewind(run, "2d")
+        assert days(out, "ocean_surface") == [0, 1]
+
+
+def test_a_folder_that_only_0_6_0_wrote_is_reached_once_it_is_adopted(start_run, tmp_path):
+    daily_job(
+        run := start_run(MEANS, up=False), range(4), "--out", old := tmp_path / "old"
+    ).result()
+    as_left_by("0.6.0", run, old), rewind(run, "2d")
+    daily_job(run, [2], "--out", tmp_path / "new").result()
+    assert days(old) == [*range(4)]
+    adopt(run, old)
+    assert days(old) == [0, 1]
+    rewind(run, "0")
+    assert days(old) == []
+
+
+def test_a_rewind_moves_no_day_for_a_copy_of_a_run_that_has_just_moved(start_run, tmp_path):
     guest_job(run := start_run(OCEAN, up=False), range(4), "--out", tmp_path / "out")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
         shutil.copytree(shutil.move(run.dir, Path(place, "control")), run.dir, symlinks=True)
-        assert "left as it is" in cli("rewind", "--dir", run.dir, "--to", "2d").stderr
+        refused_rewind(run, "2d", tmp_path / "out")
     assert days(tmp_path / "out", "ocean_surface") == [*range(4)]
 
 
-def test_and_a_backup_that_lacks_a_job_that_wrote_there(start_run, tmp_path):
-    guest_job(run := start_run(OCEAN, up=False), range(3), "--out", out := tmp_path / "out")
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
-        back_up(run, tmp_path), guest_job(run, range(3, 6), "--out", out)
-        moved(restore(run, tmp_path), place)
-        before = days(out, "ocean_surface")
-        assert "left as it is" in cli("rewind", "--dir", run.dir, "--to", "2d").stderr
-    assert days(out, "ocean_surface") == before
-
-
-def test_and_a_copy_whose_archive_was_copied_too(start_run, tmp_path):
+def test_nor_for_a_copy_whose_archive_was_copied_too(start_run, tmp_path):
     guest_job(run := start_run(OCEAN, up=False), range(4), "--out", out := tmp_path / "out")
     shutil.copytree(out.rename(tmp_path / "first"), out)
     (tmp_path / "far/away").mkdir(parents=True)
     shutil.copytree(run.dir.rename(tmp_path / "far/away/control"), run.dir, symlinks=True)
-    rewind(run, "2d")
+    refused_rewind(run, "2d", out)
     assert days(out, "ocean_surface") == [*range(4)]
 
 
@@ -252,7 +272,7 @@ def test_a_guest_of_0_6_0_loses_just_its_abandoned_days(start_run, options):
         guest, rank = attached_guest(run, *options.split()), start_archiver(run)
         put_daily(ocean, range(4))
     guest.result(), rank.result(), run.down()
-    (run.dir / "archive/.gridlink/ocean_surface.writers/ends").unlink()
+    as_left_by("0.6.0", run, run.dir / "archive")
     rewind(run, "2d")
     daily_job(run, [2]).result()
     assert days(run.dir / "archive", "ocean_surface") == [0, 1]
@@ -275,7 +295,7 @@ def guest_of_0_6_0(start_run, tmp_path, options):
     write(tmp_path / "g.nc", axes | {"depth": ("lat lon", depth)})
     options = options.replace("FILE", str(tmp_path / "g.nc")).split()
     guest_job(run := start_run(OCEAN, up=False), range(4), *options)
-    (run.dir / "archive/.gridlink/ocean_surface.writers/ends").unlink()
+    as_left_by("0.6.0", run, run.dir / "archive")
     return run
 
 
@@ -305,16 +325,21 @@ def test_and_when_the_runs_records_have_forgotten_it(start_run, tmp_path, format
     assert days(run.dir / "archive", "ocean_surface") == [0, 1]
 
 
-def test_where_nothing_tells_its_lag_the_rewind_says_that_a_day_may_be_valid(start_run, tmp_path):
-    come_and_go(run := guest_of_0_6_0(start_run, tmp_path, "--lag 1d --grid FILE"), 10)
-    assert "still valid" in cli("rewind", "--dir", run.dir, "--to", "2d").stderr
+@pytest.mark.parametrize("lag", ["1d", "0"])
+def test_where_nothing_tells_its_lag_the_rewind_asks_for_it(start_run, tmp_path, lag):
+    come_and_go(run := guest_of_0_6_0(start_run, tmp_path, f"--lag {lag} --grid FILE"), 10)
+    for _ in "before a start", "and after":
+        assert "--lag DURATION" in refused_rewind(run, "2d", run.dir / "archive/rewound")
+        run.up().down()
+    adopt(run, "--lag", lag), rewind(run, "2d")
+    assert days(run.dir / "archive", "ocean_surface") == [0, 1]
 
 
 def test_a_rewind_leaves_a_present_input_of_0_5_0_to_its_archiver(start_run):
     unlike_a_guests = MEANS.replace("max_behind", 'fields = { x = "x", y = "x" }, max_behind')
     daily_job(run := start_run(unlike_a_guests, up=False), range(6)).result()
     shutil.rmtree(run.dir / "archive/.gridlink/positions")
-    (run.dir / "archive/.gridlink/sea.writers/ends").unlink()
+    as_left_by("0.6.0", run, run.dir / "archive")
     rewind(run, "4d")
     daily_job(run, [4], value=100).result()
     assert days(run.dir / "archive") == [0, 1, 2, 3, 104]
@@ -336,11 +361,12 @@ def test_a_late_guest_is_refused_days_that_0_6_0_may_have_written_after_a_backup
     start_run, tmp_path
 ):
     run, options = start_run(OCEAN, up=False), ("--out", out := tmp_path / "out")
-    guest_job(run, [0, 1], *options), back_up(run, tmp_path), guest_job(run, [2, 3], *options)
-    for signature in out.glob(".gridlink/*/*.life"):
-        signature.write_text("")
-    with restore(run, tmp_path).up().join("ocean", grid=NORTHERN) as ocean:
+    guest_job(run, [0, 1], *options), as_left_by("0.6.0", run, out), back_up(run, tmp_path)
+    guest_job(run, [2, 3], *options), as_left_by("0.6.0", run, out)
+    with restore(run, tmp_path, adopts=False).up().join("ocean", grid=NORTHERN) as ocean:
         put_daily(ocean, range(2, 8), 100)
         guest = attached_guest(run, *options)
     assert guest.wait() == 1
-    assert "what followed a backup" in guest.output
+    assert "gridlink adopt" in guest.output and days(out, "ocean_surface") == [*range(4)]
+    adopt(run, out)
+    assert days(out, "ocean_surface") == [0, 1]

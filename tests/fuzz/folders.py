@@ -6,6 +6,8 @@ A refusal must leave the folder as it was. Otherwise the result must be that of 
 import logging
 import shutil
 
+from msgspec.structs import replace
+
 from gridlink.client.offline.recording_file import take_back
 from gridlink.client.offline.replay import ReplayLink
 from gridlink.config.coupling import inputs_of
@@ -37,7 +39,8 @@ def _contents(path):
 
 def _kept(folder):
     view = StoredRun(folder).view
-    return folder.manifest().run, view.run, view.components, _contents(folder.inheritance_dir)
+    run = replace(view.run, start_list=tuple(replace(s, id="") for s in view.run.start_list))
+    return folder.manifest().run, run, view.components, _contents(folder.inheritance_dir)
 
 
 def _rewound(folder):
@@ -108,7 +111,8 @@ def merged_recordings(scratch):
         place = spoil_one(dice, sound, scratch / "spoilt")
         try:
             if dice.random() < 0.3:
-                take_back(place, inputs.values(), [80, 40])
+                for coupling in inputs.values():
+                    take_back(place, coupling, 40)
             else:
                 assert replayed(place) == expected, "other frames"
         except GridlinkError:

@@ -6,15 +6,17 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import gridlink
 from gridlink.wire.folder import RunFolder
+from tests.apps.adoption import asked, refused_rewind
 from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
-from tests.apps.test_archive_drafts_of_other_histories import even_job, job
-from tests.apps.test_archive_histories import NO_LAND, means, put_daily, rewind
+from tests.apps.test_archive_drafts_of_other_histories import even_job
+from tests.apps.test_archive_histories import NO_LAND, means, put_daily
 from tests.apps.test_what_an_edit_inherits import TWO_RANKS
-from tests.harness import PATIENCE, results, wait_until
+from tests.harness import results, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs import stored
 from tests.runs.stories import GRID, pair, put, read
@@ -64,7 +66,8 @@ def test_a_copy_taken_during_a_job_moves_none_of_that_jobs_frames(story, tape):
         read(air, 10, 20)
         hide(run)
         branch.up().link("ocean").put("out", 10, {"x": np.full(GRID.shape, -1.0)})
-        outcome(lambda: tape.record(branch).get("ocean", 10, timeout=PATIENCE))
+        with pytest.raises(gridlink.ConfigError, match="gridlink adopt"):
+            tape.record(branch)
         branch.down()
     promised(not (tape.path / "rewound").exists(), "the original's frames were moved")
 
@@ -80,8 +83,7 @@ def test_a_copy_taken_during_a_job_moves_none_of_that_jobs_files(start_run, tmp_
             put_daily(ocean, [4])
         results(ranks)
         hide(run)
-        rewind(other, "2d")
-        job(other, [2], out, value=100)
+        refused_rewind(other, "2d", out), asked(other, out)
     promised(means(out) == list(range(5)), "the original's files were moved")
 
 

@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 
 from gridlink.client import admin
+from tests.apps.adoption import as_left_by
 from tests.apps.test_archive_follows_the_present_history import OCEAN
 from tests.apps.test_archive_histories import put_daily
 from tests.apps.test_archive_that_nobody_goes_on_with import days
@@ -20,12 +21,7 @@ from tests.launch.test_identity_apart import Job
 
 
 def as_0_6_0_left_it(run):
-    for note in [*run.path.glob("out/.gridlink/**/*.seen"), run.path / "disk3/lives/starts"]:
-        note.unlink()
-    for life in [*run.path.glob("disk3/lives/*/*_*")]:
-        plain = life.name.rpartition("_")[2]
-        for file in [life, *run.path.glob(f"out/.gridlink/**/*{life.name}*")]:
-            file.rename(file.with_name(file.name.replace(life.name, plain))).write_bytes(b"")
+    as_left_by("0.6.0", run.path / "disk3", run.path / "out")
 
 
 def two_jobs_of_0_6_0(start_run, machines=(3,)):
@@ -58,7 +54,7 @@ def test_an_old_disk_turns_away_no_guest_that_has_run_since_the_upgrade(start_ru
 def test_a_restore_of_all_machines_still_does(start_run):
     guest_of_a_job(run := two_jobs_of_0_6_0(start_run, range(4)), 4).result()
     restore(run, "old")
-    assert "If all machines were restored" in guest_of_a_job(run, 2).output
+    assert "gridlink adopt" in guest_of_a_job(run, 2).output
 
 
 def test_a_guests_first_job_on_an_old_disk_says_how_to_go_on(start_run):

@@ -1,23 +1,18 @@
 """Machines share no run folder, but the archive and the recording are on a shared file system."""
 
-import re
 import shutil
 import subprocess
 from contextlib import contextmanager, suppress
 from functools import partial
-from pathlib import Path
-from types import SimpleNamespace
 
-import msgspec
 import psutil
 import pytest
 
 import gridlink
 from gridlink import RunHandle
-from gridlink.apps.archive.machines_apart import excesses
 from gridlink.cli.abandoned_files import taking_back
 from gridlink.client import admin
-from gridlink.util.lives import Course
+from tests.apps.adoption import adopt
 from tests.apps.ocean import DAY
 from tests.apps.test_archive_files_moved_away import MEANS
 from tests.apps.test_archive_follows_the_present_history import OCEAN
@@ -36,8 +31,13 @@ def ocean_of(job, grid=NORTHERN):
     return gridlink.join("ocean", grid=grid, run=job.folder.path)
 
 
-def archived_job(run, put, value=0):
-    job = Job(run)
+def adopting_job(run, machine=3):
+    adopt((job := Job(run)).run.path / f"disk{machine}", run.path / "out")
+    return job
+
+
+def archived_job(run, put, value=0, start=Job):
+    job = start(run)
     rank = archiver(run, 3, "--component", "archiver")
     with ocean_of(job) as ocean:
         put_daily(ocean, put, value)
@@ -95,8 +95,8 @@ def test_nor_any_frame_of_a_recording(start_run, monkeypatch):
 def test_a_return_of_all_to_a_newer_backup_keeps_no_day_of_a_trial(start_run):
     archived_job(run := start_run(MEANS, up=False), range(2))
     back_up(run, "older"), archived_job(run, [2, 3]), back_up(run, "newer")
-    restore(run, "older"), archived_job(run, [2, 3], value=100)
-    restore(run, "newer"), archived_job(run, [4])
+    restore(run, "older"), archived_job(run, [2, 3], 100, adopting_job)
+    restore(run, "newer"), archived_job(run, [4], 0, adopting_job)
     assert means(run.path / "out") == [0, 1, 4]
 
 
@@ -190,10 +190,28 @@ def frozen(job):
                 each.resume()
 
 
-def test_a_restore_of_all_from_mid_job_takes_back_what_a_guest_wrote_later(start_run):
-    run, job = copied_in_mid_job(start_run, range(4), range(2, 6))
+def refused_guest(run, machine):
+    """Gives the job, in which the guest has changed no file."""
+    before = guests_days(run)
+    guest = archiver((job := Job(run)).run, machine, "--lag", "1d")
+    assert guest.wait() == 1 and "gridlink adopt" in guest.output
+    assert guests_days(run) == before
+    return job
+
+
+@pytest.mark.parametrize(
+    ("later", "machine"),
+    [(range(2, 6), 3), ([2, 3], 1)],
+    ids=["past a checkpoint", "in its last interval, on another machine"],
+)
+def test_a_restore_of_all_from_mid_job_takes_back_what_a_guest_wrote_later(
+    start_run, later, machine
+):
+    run, job = copied_in_mid_job(start_run, range(4), later)
     job.stop(), restore(run, "live"), unwatched_job(run, [2, 3])
-    guest_job(Job(run), [4])
+    job = refused_guest(run, machine)
+    adopt(run.path / f"disk{machine}", run.path / "out")
+    guest_job(job, [4], machine=machine)
     assert guests_days(run) == [0, 1, 4]
 
 
@@ -202,20 +220,6 @@ def test_that_of_the_guests_machine_alone_takes_back_nothing(start_run):
     job.stop(), restore(run, "live")
     guest_job(Job(run), [4])
     assert guests_days(run) == [0, 1, 102, 103, 4]
-
-
-def test_a_guest_is_refused_where_it_cannot_tell_which_of_the_two_it_was(start_run):
-    """No checkpoint followed the copy, so the run's records are as after a crash."""
-    run, job = copied_in_mid_job(start_run, range(4), [2, 3])
-    job.stop(), restore(run, "live"), unwatched_job(run, [2, 3])
-    with ocean_of(job := Job(run)) as ocean:
-        put_daily(ocean, [4])
-        guest = archiver(run, 3, "--lag", "1d")
-        assert guest.wait() == 1 and "a job that was broken off" in guest.output
-    assert guests_days(run) == [0, 1, 102, 103]
-    Path(re.search("delete (.*), and start", guest.output)[1]).unlink()
-    job.stop(), guest_job(Job(run), [5])
-    assert guests_days(run) == [0, 1, 102, 103, 5]
 
 
 @pytest.mark.parametrize(
@@ -229,35 +233,8 @@ def test_a_guest_on_another_machine_takes_back_a_trial_only_if_all_were_restored
     guest_job(job := Job(run), [2, 3], 100), job.stop(), restore(run, "cold")
     if len(machines) > 1:
         unwatched_job(run, [2, 3])
-    guest_job(Job(run), [4], machine=1)
+    guest_job(adopting_job(run, 1) if len(machines) > 1 else Job(run), [4], machine=1)
     assert guests_days(run) == left
-
-
-@pytest.mark.parametrize(
-    ("seen", "now", "firsts"),
-    [
-        (Course(("a",), (0, 8)), Course(("a", "b"), (0, 9), {"a": (0, 4)}), [5]),
-        (Course(("a", "b"), (0, 8)), Course(("a", "b", "c"), (0, 9), {"a": (0, 4)}), []),
-        (Course(("a",), (0, 4)), Course(("a", "b"), (0, 9), {"a": (0, 4)}), []),
-        (Course(("z", "a"), (0, 8)), Course(("z", "b"), (0, 9)), [1]),
-        (Course(("z", "a"), (0, 8)), Course(("b", "c"), (0, 9)), []),
-        (Course(("a", "b"), (0, 8)), Course(("b", "c"), (0, 9)), []),
-    ],
-    ids=[
-        "restored",
-        "outlasted",
-        "crashed",
-        "a trial",
-        "forgotten starts",
-        "only its own forgotten",
-    ],
-)
-def test_which_reads_of_another_machines_life_are_in_question(tmp_path, seen, now, firsts):
-    (signature := tmp_path / "other-a_1..life").write_text("1 8")
-    signature.with_suffix(".seen").write_bytes(msgspec.json.encode(seen))
-    handle = SimpleNamespace(path=tmp_path, folder_id="own")
-    coupling = SimpleNamespace(first_abandoned=lambda cut: cut + 1)
-    assert [each.first for each in excesses(handle, [signature], now, coupling, True)] == firsts
 
 
 def test_a_detached_archivers_days_are_taken_back_where_no_status_was_kept(start_run):

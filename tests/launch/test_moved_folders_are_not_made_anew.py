@@ -10,11 +10,12 @@ import pytest
 from gridlink import RunHandle
 from gridlink.apps.archive.ranks import Ranks
 from gridlink.broker.storage.own_disk import OwnDisk
-from gridlink.client.presence import fence_for
+from gridlink.client.presence import claimant_of, fence_for
 from gridlink.cluster.store.embedded_etcd.member import EtcdMember
 from gridlink.launch.broker_config import BrokerConfig
-from gridlink.util import lives
 from gridlink.util.logs import open_log
+from gridlink.util.outside import notes
+from gridlink.util.starts import Past
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder, RunManifest
 from gridlink.wire.identity import Identity
@@ -70,10 +71,9 @@ def test_a_broker_that_writes_its_stamp_just_then_does_so_again(folder, monkeypa
     assert stamp.read(folder.data_dir("b0")).identity.run == "this run"
 
 
-def test_an_archivers_life_is_not_noted_in_the_old_place(folder, monkeypatch):
+def test_an_archive_is_not_noted_in_the_old_place(folder, monkeypatch):
     monkeypatch.setattr(os, "access", lambda *_: move(folder) or True)
-    with pytest.raises(FileNotFoundError):
-        lives.begin_life(folder.path, "place")
+    notes.note_folder(folder.path, folder.path / "archive")
     assert not folder.given_path.exists()
 
 
@@ -93,14 +93,11 @@ def log(folder):
     return partial(open_log, folder.log_file("ocean.0"))
 
 
-def starts(folder):
-    return partial(lives.note_starts, folder.path, ["first"])
-
-
 def fence(folder):
     link = SimpleNamespace(run_id="run", folder=folder, component="archiver", rank=0, rewinds=())
     link.spec, link._session = SimpleNamespace(ranks=1), SimpleNamespace(generation=1, life=1)
-    return fence_for(link, folder.path / "archive", ".gridlink/passes").open
+    claimant = claimant_of(folder, lambda: Past("seal"))
+    return fence_for(link, claimant, folder.path / "archive", ".gridlink/passes")[1].open
 
 
 def sign(folder):
@@ -108,7 +105,7 @@ def sign(folder):
     return partial(Ranks, consumer, folder.path / "archive/.gridlink/positions")
 
 
-@pytest.mark.parametrize("prepare", [broker, etcd, log, starts, fence, sign])
+@pytest.mark.parametrize("prepare", [broker, etcd, log, fence, sign])
 def test_nor_does_any_other_writer_make_the_old_place(folder, prepare):
     write = prepare(folder)
     move(folder)

@@ -3,6 +3,7 @@
 import pytest
 
 import gridlink
+from tests.apps.adoption import adopt
 from tests.apps.ocean import DAY
 from tests.apps.test_archive_files_moved_away import MEANS
 from tests.apps.test_archive_histories import NO_LAND, put_daily
@@ -13,8 +14,10 @@ from tests.launch.test_identity_apart import Job
 
 @pytest.fixture
 def recorded_job(monkeypatch):
-    def one_job(run, put, machine, value=0):
+    def one_job(run, put, machine, value=0, adopts=False):
         job = Job(run)
+        if adopts:
+            adopt(run.path / f"disk{machine}", run.path / "tape")
         with ocean_of(job) as ocean, monkeypatch.context() as patch:
             patch.setenv("GRIDLINK_RECORD", str(run.path / "tape"))
             with gridlink.join("archiver", grid=NO_LAND, run=run.path / f"disk{machine}") as reader:
@@ -36,8 +39,8 @@ def test_a_return_to_a_newer_backup_replays_no_frame_of_a_trial_on_another_machi
 ):
     recorded_job(run := start_run(MEANS, up=False), [0], 3)
     back_up(run, "older"), recorded_job(run, [1], 3), back_up(run, "newer")
-    restore(run, "older"), recorded_job(run, [1], 2, value=100)
-    restore(run, "newer"), recorded_job(run, [2], 3)
+    restore(run, "older"), recorded_job(run, [1], 2, value=100, adopts=True)
+    restore(run, "newer"), recorded_job(run, [2], 3, adopts=True)
     with replay_of(run, monkeypatch) as replay:
         assert replay.get("sea", DAY)["x"].max() == 0
         with pytest.raises(gridlink.DataLost):

@@ -7,6 +7,9 @@ import pytest
 
 import gridlink
 from gridlink.wire.folder import RunFolder
+from tests.apps.adoption import adopted
+from tests.apps.test_archive_drafts_of_other_histories import restore
+from tests.apps.test_archive_follows_the_present_history import back_up
 from tests.runs.stories import pair, put, read
 from tests.runs.test_identity import copy, stopped, swap_in
 from tests.runs.test_recording_is_faithful import tape  # noqa: F401
@@ -49,7 +52,7 @@ def test_a_recording_does_not_take_frames_from_both_in_turn(story, tape):  # noq
     with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
         copy_and_hide(run, branch, place)
         recorded_job(tape, branch, 10)
-        with pytest.raises(gridlink.ConfigError, match="a copy of this run"):
+        with pytest.raises(gridlink.ConfigError, match="such as a copy of this one"):
             recorded_job(tape, run, 10)
         recorded_job(tape, branch, 20)
     read(tape.replay(), 0, 10, 20)
@@ -61,8 +64,16 @@ def test_a_copy_takes_over_no_recording_that_its_original_has_gone_on_with(story
     with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
         copy_and_hide(run, branch, place)
         recorded_job(tape, run, 10, 20)
-        with pytest.raises(gridlink.ConfigError, match="a copy of this run"):
+        with pytest.raises(gridlink.ConfigError, match="such as a copy of this one"):
             tape.record(branch.up())
-        branch.down()
     recorded_job(tape, run, 30)
     read(tape.replay(), 0, 10, 20, 30)
+
+
+def test_a_backup_from_just_after_a_move_goes_on_with_its_recording(story, tape, tmp_path):  # noqa: F811
+    recorded_job(tape, run := story(pair()), 0)
+    run.dir = run.dir.rename(run.path / "control")
+    run.folder = RunFolder(run.dir)
+    back_up(run, tmp_path), recorded_job(tape, run, 10)
+    recorded_job(tape, adopted(restore(run, tmp_path, adopts=False), tape.path), 10)
+    read(tape.replay(), 0, 10)

@@ -204,6 +204,6 @@ def test_a_recording_is_not_continued_by_a_copy_of_its_run(story, monkeypatch, t
     run.link("air")
     run.down()
     copy(run.dir, branch.dir)
-    with pytest.raises(gridlink.ConfigError, match="recording of another run"):
+    with pytest.raises(gridlink.ConfigError, match=r"from another run.*the one in"):
         branch.up().join("air", grid=GRID)
     run.up().link("air")

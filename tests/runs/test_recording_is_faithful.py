@@ -17,6 +17,7 @@ from gridlink import ConfigError, DataLost, EndOfStream, Grid
 from gridlink.client.offline import recording_file
 from gridlink.launch.edits.handover import carry_over
 from gridlink.wire import widening
+from tests.apps.adoption import adopt
 from tests.harness import PATIENCE
 from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, globe, model, pair, put, read, values
 from tests.runs.test_edits import edit
@@ -118,7 +119,7 @@ def test_a_run_with_the_same_token_is_refused(story, tape):
     second = story(pair(), up=False)
     second.dir.mkdir()
     shutil.copy(first.folder.token_file, second.dir)
-    with pytest.raises(ConfigError, match="recording of another run"):
+    with pytest.raises(ConfigError, match="from another run"):
         tape.record(second.up())
 
 
@@ -131,6 +132,7 @@ def test_a_restored_backup_sets_aside_the_frames_that_followed_it(story, tape, t
     run.down()
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
+    adopt(run, tape.path)
     put(ocean := run.up().link("ocean"), 0)
     ocean.put("out", 10, {"x": values(99)})
     air = tape.record(run)
@@ -150,6 +152,7 @@ def test_a_restored_backup_sets_aside_the_frames_of_other_ranks_too(story, tape,
     run.down()
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
+    adopt(run, tape.path)
     run = edit(run, model("ocean", puts=True) + model("air", ranks=2, reads={"ocean": {}})).up()
     halves = [tape.record(run, rank, cells=cells) for rank, cells in enumerate((SOUTH, NORTH))]
     put(ocean := run.link("ocean"), 0)
@@ -193,7 +196,7 @@ def test_frames_go_on_in_further_files_and_are_cut_off_there_too(story, tape, mo
     read(replay := tape.replay(), *times)
     with pytest.raises(EndOfStream):
         replay.get("ocean", 50)
-    recording_file.take_back(tape.path, air.couplings.values(), [10])
+    recording_file.take_back(tape.path, air.couplings["ocean"], 10)
     read(replay := tape.replay(), 0)
     with pytest.raises(EndOfStream):
         replay.get("ocean", 10)

@@ -3,7 +3,6 @@
 import os
 import shutil
 import signal
-from contextlib import nullcontext
 
 import numpy as np
 import psutil
@@ -194,12 +193,12 @@ def test_a_damaged_window_is_not_guessed(start_run, air, tmp_path):
 
 @pytest.mark.parametrize("value", [0, 100], ids=["that agreed", "that differed"])
 @pytest.mark.parametrize("trials", [1, 2])
-def test_a_return_to_a_newer_backup_replays_no_other_frame_of_a_trial(
+def test_a_return_to_a_newer_backup_replays_no_frame_of_a_trial(
     start_run, air, tmp_path, value, trials
 ):
     first = recorded_job(run := start_run(TEXT), air, 0, 8)
     shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
-    second = recorded_job(run.up(), air, 8, 16)
+    recorded_job(run.up(), air, 8, 16)
     shutil.copytree(run.dir, tmp_path / "newer", symlinks=True)
     older = (tmp_path / "backup").rename(tmp_path / "older")
     for _ in range(trials):
@@ -208,5 +207,5 @@ def test_a_return_to_a_newer_backup_replays_no_other_frame_of_a_trial(
     (tmp_path / "newer").rename(tmp_path / "backup")
     third = recorded_job(restore(run, tmp_path).up(), air, 16, 24)
     assert (read(air(), 0, 8), read(air(since=16), 16, 24)) == (first, third)
-    with pytest.raises(gridlink.DataLost) if value else nullcontext():
-        assert read(air(since=8), 8, 16) == second
+    with pytest.raises(gridlink.DataLost):
+        read(air(since=8), 8, 16)

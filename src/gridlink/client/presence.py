@@ -2,47 +2,79 @@
 
 import os
 import time
+from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from gridlink.client import admin
 from gridlink.client.link import Link
-from gridlink.cluster.metadata import COMMON
-from gridlink.errors import RunStopped, Timeout
+from gridlink.config.times.calendars import date_at
+from gridlink.errors import ConfigError, RunStopped, Timeout
+from gridlink.upgrade.lives import EarlierFolder
 from gridlink.util.fence import Fence, Life
-from gridlink.util.lives import Course, note_starts
+from gridlink.util.outside.claims import Claimant
+from gridlink.util.outside.notes import hashed
+from gridlink.util.starts import Past, Start
+from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import FENCED, REWOUND, STOPPED
 
 _MOST_DENIALS = 3
 """A broker that has just lost its shard may still tell of an earlier life."""
+_REPLAY = Past("replay", (Start("replay", "clean", 0, 0),))
 
 
-def fence_for(link: Link, folder: Path, passes: str) -> Fence:
-    run, age, home = "replay", (0, 0), None
-    if link.run_id:
-        run, home = link.run_id + link.folder.manifest().crossing, link.folder.given_path
-        age = link._session.generation, link._session.life
-    life = Life(run, link.component, link.rank, link.spec.ranks, len(link.rewinds), *age)
-    return Fence(folder, passes, life, partial(_confirm, link), home)
+def claimant_of(folder: RunFolder, past: Callable[[], Past]) -> Claimant:
+    """The folder as its archives and recordings see it."""
+    run = folder.manifest().run
+
+    def date(t: int) -> str:
+        return str(date_at(run.start, run.calendar, t)) if run.start else f"t={t}"
+
+    return Claimant(
+        path=lambda: folder.path,
+        run=hashed(f"files {folder.token()}".encode()),
+        is_apart=folder.is_apart(),
+        past=past,
+        remembers=EarlierFolder(folder).remembers,
+        has_other_folder_at=folder.has_other_folder_at,
+        date=date,
+    )
 
 
-def learn_starts(link: Link, timeout: float | None = None) -> Course | None:
-    """Before lives are signed or judged. A machine's own folder may be older than the run."""
-    identity = link.folder.manifest().identity if link.run_id else None
-    if not identity or identity.run:
-        return None
-    view = admin.browse(link.folder, timeout or link.run.stalled, COMMON)
-    note_starts(link.folder.path, [link.run_id, *filter(None, view.run.starts)])
-    starts = tuple(name or link.run_id for name in view.run.latest_starts)
-    ends = {name or link.run_id: end for name, end in view.run.broken_off.items()}
-    return Course(starts, view.reached(), ends)
+def live_past(link: Link) -> Past:
+    return link.folder.past(admin.browse(link.folder, link.run.stalled, ("run",)).run)
+
+
+def fence_for(link: Link, claimant: Claimant, folder: Path, passes: str) -> tuple[Claimant, Fence]:
+    """A rank's way into an archive or a recording, and the claimant on whose behalf it writes.
+
+    That claimant's `past` raises once the run has left the history in which the rank joined.
+    """
+    if not link.run_id:
+        life = Life(_REPLAY.seal, link.component, link.rank, link.spec.ranks, 0, 0, 0)
+        return replace(claimant, past=lambda: _REPLAY), Fence(folder, passes, life, lambda: None)
+    seal = claimant.past().seal
+
+    def past() -> Past:
+        now = claimant.past()
+        if now.seal != seal or not seal:
+            raise ConfigError(f"{link.folder.path} has been written anew since this rank joined.")
+        if later := now.rewinds[len(link.rewinds) :]:
+            raise RunStopped(f"{REWOUND}{min(later)}.")
+        return now
+
+    age = len(link.rewinds), link._session.generation, link._session.life
+    life = Life(seal, link.component, link.rank, link.spec.ranks, *age)
+    fence = Fence(folder, passes, life, partial(_confirm, link), link.folder.given_path)
+    return replace(claimant, past=past), fence
 
 
 def _confirm(link: Link) -> None:
     """Returns once the run has said that this process is the link's rank, in its history."""
     deadline, denials = time.monotonic() + link.run.stalled, 0
-    while link.run_id:
+    while True:
         if link.folder.stopped_file.exists():
             raise STOPPED.error()
         with suppress(Timeout):

@@ -53,7 +53,8 @@ class StoredDrafts:
 
     def refuse_leaving(self, run: Path, archiver: str, names: Iterable[str]) -> None:
         """If another folder of this run awaits these files. The `archiver` is COMPONENT.RUN_ID."""
-        notes = (run / "archive-folders" / archiver).glob("*.path")
+        kept = run / "archive-folders"
+        notes = [*(kept / archiver).glob("*.path"), *(kept / "@places").glob("*.path")]
         folders = ["archive", *(os.fsdecode(note.read_bytes()) for note in notes)]
         for name in () if self.exist() else names:
             for folder in (run / each for each in folders if not (run / each / name).exists()):

@@ -10,7 +10,6 @@ keeps others waiting, and then begins again.
 """
 
 import errno
-import fcntl
 import os
 import shutil
 import time
@@ -20,12 +19,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from gridlink.util.durable import make_folder, sync_file, sync_folder
-from gridlink.util.exclusive import exclusively
+from gridlink.util.exclusive import exclusively, is_locked, try_lock
 from gridlink.util.file_errors import StrictPath
 
 _PASS, _OPEN_FILE, _VISITOR = ".pass", "open", "visitor"
 _PATIENCE = 10.0
-"""The seconds for which one turn is awaited at first, by a visitor or for one."""
+"""The seconds for which one turn is awaited at first, by a visitor, for one, or for a rank of
+another run."""
 
 
 class Life(NamedTuple):
@@ -66,7 +66,9 @@ class Fence:
     ) -> None:
         """`passes` is a path within the folder. `confirm` raises if this life has been replaced."""
         self._run_folder = run_folder and run_folder.resolve()
-        self._life, self.confirm, self._has_opened = life, confirm, False
+        self._life, self.confirm = life, confirm
+        self.openings = 0
+        """How often it has made its pass."""
         name = ".".join([*map(str, life), os.urandom(4).hex()]) + _PASS
         self._pass = StrictPath(folder, passes, name)
         back = os.path.relpath(folder.resolve(), self._pass.resolve())
@@ -87,14 +89,32 @@ class Fence:
             make_folder(self._pass, within=self._run_folder)
             (self._pass / "kept").touch()  # Those who tidy an archive remove empty folders.
             rivals = dict(self._rivals())
-            if any(self._has_opened or not self._life.follows(each) for each in rivals.values()):
+            if any(self.openings or not self._life.follows(each) for each in rivals.values()):
                 self.confirm()
             for rival in rivals:
                 _revoke(rival)
         except BaseException:
             _remove(self._pass)
             raise
-        self._has_opened = True
+        self.openings += 1
+
+    def revoke(self, is_replaced: Callable[[Life], bool]) -> None:
+        """Remove the passes of those ranks. A visitor needs its turn anyway."""
+        for other, life in [*self._others("*.*.*")]:
+            if life.run != _VISITOR and is_replaced(life):
+                _revoke(other)
+
+    @contextmanager
+    def queue(self) -> Iterator[None]:
+        """Lines up the many ranks that may want a turn at once, since they would keep colliding.
+
+        It excludes nobody: whoever has waited long goes on, in case the first is frozen.
+        """
+        with self._pass.with_name("queue").open("ab") as file:
+            pause, deadline = 0.001, time.monotonic() + _PATIENCE
+            while not try_lock(file) and time.monotonic() < deadline:
+                time.sleep(pause := min(2 * pause, 0.1))
+            yield
 
     @contextmanager
     def turn(self) -> Iterator[None]:
@@ -107,16 +127,17 @@ class Fence:
         while True:
             own = self._pass / f"{os.urandom(4).hex()}.turn"
             with own.open("wb") as file:
-                is_own = _locks(file.fileno(), fcntl.LOCK_EX)
+                is_own = try_lock(file)
                 turns = self._pass.parent.glob("*/*.turn")
-                taken = [each for each in turns if each != own and _is_locked(each)]
+                taken = [each for each in turns if each != own and is_locked(each)]
                 if is_own and not taken:
                     yield
                     return own.unlink()
             own.unlink()
             awaited = {each: awaited.get(each, time.monotonic()) for each in taken}
             for each, since in awaited.items():
-                is_visit = _VISITOR in (self._life.run, each.parent.name.partition(".")[0])
+                run = each.parent.name.partition(".")[0]
+                is_visit = run == _VISITOR or run != self._life.run
                 if is_visit and time.monotonic() - since > self._patience:
                     _revoke(each.parent)
                     self._patience *= 2
@@ -124,21 +145,25 @@ class Fence:
             longest = min(2 * longest, 2)
 
     def _rivals(self) -> Iterator[tuple[Path, Life]]:
-        for other in self._pass.parent.glob(f"{self._life.run}.*"):
-            run, component, *numbers = other.name.split(".")[:-2]
-            life = Life(run, component, *map(int, numbers))
-            if other != self._pass and self._life.excludes(life):
-                yield other, life
+        others = self._others(f"{self._life.run}.*")
+        return ((other, life) for other, life in others if self._life.excludes(life))
+
+    def _others(self, pattern: str) -> Iterator[tuple[Path, Life]]:
+        for other in self._pass.parent.glob(pattern):
+            with suppress(ValueError, TypeError):  # It is no pass.
+                run, component, *numbers = other.name.split(".")[:-2]
+                if other != self._pass:
+                    yield other, Life(run, component, *map(int, numbers))
 
 
-def as_visitor(folder: Path, passes: str, work: Callable[[Path], None]) -> None:
-    """Do `work` in a turn, by the path that it is given. It may be cut short and repeated."""
+def as_visitor(folder: Path, passes: str, work: Callable[[Fence], None]) -> None:
+    """Do `work` in a turn, through the fence it is given. It may be cut short and repeated."""
     fence = Fence(folder, passes, Life(_VISITOR, os.urandom(4).hex(), 0, 1, 0, 0, 0), lambda: None)
     while True:
         fence.open()
         try:
             with fence.turn():
-                return work(fence.root)
+                return work(fence)
         except FileNotFoundError:
             if fence.is_open:
                 raise
@@ -159,20 +184,6 @@ def in_place(file: Path) -> Iterator[None]:
     finally:
         if mark:
             mark.unlink()
-
-
-def _locks(descriptor: int, kind: int) -> bool:
-    try:
-        fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
-    except OSError as error:
-        return not isinstance(error, BlockingIOError)
-    return True
-
-
-def _is_locked(path: Path) -> bool:
-    with suppress(FileNotFoundError), path.open("rb") as file:
-        return not _locks(file.fileno(), fcntl.LOCK_SH)
-    return False
 
 
 def _revoke(given: Path) -> None:

@@ -16,7 +16,6 @@ from gridlink.util.checked_json import checked, with_digest
 from gridlink.util.durable import write_whole
 from gridlink.util.file_errors import GONE, PatientPath, StrictPath, confirmed, is_outage
 from gridlink.util.file_locks import is_locked
-from gridlink.util.lives import doubt_lives
 from gridlink.util.own_files import ONLY_OWNER_WRITES, require_own, require_secret, secure_folder
 from gridlink.util.starts import Past
 from gridlink.wire import seal, stamp
@@ -319,8 +318,6 @@ class RunFolder:
                 and has_crossed(self.path, before.home)
             ):
                 manifest, stamping = replace(manifest, crossing=new_id()), True
-                if not self.stopped_file.exists():
-                    doubt_lives(self.path)
         home = home_at(self.path, nonce)
         own = self._renew_seal(name)
         manifest = replace(manifest, identity=identity, seal=own, home=home, stamping=stamping)

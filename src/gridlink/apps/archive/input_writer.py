@@ -3,15 +3,14 @@
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from dataclasses import replace
 from functools import cache, partial
 from itertools import chain
 from pathlib import Path
 
 from gridlink import Frame, Grid, Link
-from gridlink.apps.archive.compression import Compressor
 from gridlink.apps.archive.digests import Digests, digested_bands
 from gridlink.apps.archive.drafts import Extents
+from gridlink.apps.archive.late_months import end_in_part
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.months import (
     Month,
@@ -25,10 +24,9 @@ from gridlink.apps.archive.place import Place
 from gridlink.apps.archive.recount import Uncountable, earlier_reads
 from gridlink.apps.archive.series import order
 from gridlink.apps.archive.sourceless import Shares, has_no_source, without_sources
-from gridlink.apps.archive.target import Target
 from gridlink.dates import month_around
 from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
-from gridlink.spec import PENDING, cut_period, due_times, next_due, version_at
+from gridlink.spec import PENDING, cut_period, due_times, next_due
 from gridlink.util.durable import make_folder, write_whole
 
 log = logging.getLogger(__name__)
@@ -46,8 +44,6 @@ class InputWriter:
         self._place, self._link, self._grid, self.shares = place, link, grid, shares
         self._coupling, self._drafts = place.coupling, place.drafts
         self._is_guest, self._was_monthly = place.is_guest, bool(digested_bands(place.work))
-        self._compressor = Compressor()
-        self._versions: dict[int | None, tuple[Target, Layout]] = {}
         self._fitters: dict[tuple[Layout, range], Callable[[Frame], Frame]] = {}
         self._months: dict[range, list[Month]] = {}
         self._counted: dict[range, int] = {}
@@ -58,8 +54,7 @@ class InputWriter:
         """The last month for which this life has asked for its files."""
         self._written: tuple[int, list[str]] = -1, []
         """The last read that this rank wrote, and the kinds of its drafts."""
-        self._found: list[str] | None = place.steps.names()
-        """The files of earlier lives, until this one has published one."""
+        self._has_published = False
 
     def write(self, t: int, frame: Frame) -> None:
         """This rank's cells, unless the drafts have them. The step's mark tells of any month."""
@@ -71,7 +66,7 @@ class InputWriter:
             totals, end = chain.from_iterable(self._months.values()), self._place.bounds(t)[1]
             is_ahead = any(each.has_passed(end + 1) for each in totals)
             note = _MONTH if is_whole else _AHEAD if is_ahead else _STEP
-            note += f"-{self._version(t)[1].record_at}"
+            note += f"-{self._place.version(t)[1].record_at}"
             self._drafts.write(t, _STEP, chain.from_iterable(each for _, each in step), note)
             self._written = t, [_STEP, _MONTH] if month else [_STEP]
 
@@ -97,15 +92,13 @@ class InputWriter:
         has_month = kinds == {_MONTH}
         if has_month and drafts.notes(t, _MONTH).keys() != notes.keys():
             return
-        place.check()
-        if self._found is not None:
-            if not place.stored.exist():
+        place.check_run_folder()
+        if not self._has_published:
+            if not place.stored.exist() and place.may_take_back_from(t):
                 self._take_back_months(t, _AHEAD in kinds)
-            self._go_on_from(place.file_of(t), self._found)
-            self._found = None
-        if has_month:
-            place.months.publish(self._finished(t, _MONTH), place.month_of(t))
-        place.steps.publish(self._finished(t, _STEP), place.file_of(t))
+            self._go_on_from(t)
+            self._has_published = True
+        place.publish(t, self._finished(t, _STEP), self._finished(t, _MONTH) if has_month else None)
         drafts.note_published(t)
 
     def drop_copies(self, t: int) -> None:
@@ -121,9 +114,7 @@ class InputWriter:
                     drop_copies(place.run, folder, ends_at_cuts)
 
     def _finished(self, t: int, kind: str) -> Path:
-        draft, (_, layout) = self._drafts.file(kind), self._version(t)
-        is_compressed = self._place.format == "netcdf4"
-        return self._compressor.compressed(draft, layout) if is_compressed else draft
+        return self._place.finished(self._drafts.file(kind), t)
 
     def _take_back_months(self, t: int, is_ahead: bool) -> None:
         """Those that hold later reads than this, unless they could not be made again."""
@@ -131,15 +122,17 @@ class InputWriter:
         is_spared = is_ahead or end == month_around(place.run, begin)[1]
         later = place.months.names(own := place.month_of(t))
         if abandoned := [name for name in later if name != own or not is_spared]:
-            place.refuse_a_twins()
             place.months.take_back(abandoned)
 
-    def _go_on_from(self, name: str, found: list[str]) -> None:
-        """All ranks are at this file, so any later one is of a history that the run has left."""
-        place, first = self._place, self._place.file_of(self._coupling.first)
-        t = self._written[0]
-        if abandoned := [each for each in found if order(each) >= order(name)]:
-            place.steps.take_back([each for each in abandoned if each != name])
+    def _go_on_from(self, t: int) -> None:
+        """All ranks are at this read, so the run will make any later one again.
+
+        Files that a rewind has spared, or that another folder wrote, stay while the reads agree.
+        """
+        place = self._place
+        name, first = place.file_of(t), place.file_of(self._coupling.first)
+        if place.may_take_back_from(t) and not self._outlived_a_rewind(t):
+            place.take_back_after(t)
         if place.stored.exist():
             place.stored.publish_whole(self._grid.size, lambda each: order(each) < order(name))
             place.stored.remove(
@@ -157,7 +150,7 @@ class InputWriter:
         if not self.shares.bands:
             return
         place = self._place
-        self._add_to_stored(t, *self._parts(t, frame, is_past=True), again=frame.repeated)
+        self._add_to_stored(t, *self._parts(t, frame), again=frame.repeated)
         file = place.out / place.file_of(t)
         is_excused = self._is_guest or frame.repeated or place.stored.exist()
         if not (is_excused or file.name in place.steps.names()):
@@ -180,24 +173,22 @@ class InputWriter:
         self._months.clear()
 
     def _add_to_stored(self, t: int, step: _Parts, month: _Parts, again: bool) -> None:
-        place, (_, layout) = self._place, self._version(t)
+        place, (_, layout) = self._place, self._place.version(t)
         files = {place.file_of(t): step, f"monthly/{place.month_of(t)}": month}
         for name, parts in files.items() if place.stored.exist() else ():
             for band, extents in parts:
                 place.stored.add(place.out / name, band, extents, layout, place.meaning.name, again)
 
-    def _parts(self, t: int, frame: Frame, is_past: bool = False) -> tuple[_Parts, _Parts]:
+    def _parts(self, t: int, frame: Frame) -> tuple[_Parts, _Parts]:
         """Of the read's file, and of the month's that it completes. Repeating this is harmless."""
-        if self._found and order(self._found[-1]) >= order(self._place.file_of(t)):
-            self._place.refuse_a_twins()
-        self._place.enter(t, frame.repeated, is_past, self._outlived_a_rewind(t))
+        self._place.enter(t)
         own, *others = self.shares.bands
         parts = [self._part(t, own, frame), *(self._part(t, band, None) for band in others)]
         return [p for step, _ in parts for p in step], [p for _, month in parts for p in month]
 
     def _part(self, t: int, band: range, frame: Frame | None) -> tuple[_Parts, _Parts]:
         """A band without sources has no frame."""
-        place, (target, layout) = self._place, self._version(t)
+        place, (target, layout) = self._place, self._place.version(t)
         is_same = frame is None or self._is_exact_repeat(frame) or self._outlived_a_rewind(t)
         if frame is None:
             frame = without_sources(self._coupling, self._grid, band, t)
@@ -267,7 +258,7 @@ class InputWriter:
                 place.run, self._coupling, place.work, band, band.start, place.meaning, place.spare
             )
             try:
-                month.recount(t, begin, earlier_reads(place, self._version(t)[1], t, band))
+                month.recount(t, begin, earlier_reads(place, self._place.version(t)[1], t, band))
                 return month
             except Uncountable as error:
                 self._recounted[band] = place.month_of(t), error.gone
@@ -278,20 +269,24 @@ class InputWriter:
         month, gone = self._recounted.get(band, ("", ""))
         if not gone or month != self._place.month_of(t) or month == self._missed:
             return
-        if not all(each.has_passed(self._place.bounds(t)[1]) for each in self._totals(band)):
+        first, _ = month_around(self._place.run, self._place.bounds(t)[0])
+        if not all(each.begins_at(first) for each in self._totals(band)):
             self._missed = month
             log.warning(
                 "%s: the totals for monthly/%s were not kept up to this read, and %s is gone. The "
-                "month gets a mean only if all its files are back in %s by its last read.",
+                "month gets its mean once the files before this read's are back in %s.",
                 *(self._coupling.key, month, gone, self._place.out),
             )
 
     def _count(
         self, t: int, band: range, frame: Frame, layout: Layout
     ) -> Iterator[tuple[range, Extents]]:
+        begin, end = self._place.bounds(t)
         for month in self._totals(band):
-            if whole := month.add(*self._place.bounds(t), frame):
+            if whole := month.add(begin, end, frame):
                 yield month.cells, list(layout.extents(*whole, month.means(), month.cells))
+            elif month.reach and month.reach[1] == end == month_around(self._place.run, begin)[1]:
+                end_in_part(self._place, month, t)
 
     def _totals(self, band: range) -> list[Month]:
         if band not in self._months:
@@ -306,7 +301,7 @@ class InputWriter:
         with suppress(GridlinkError, FileNotFoundError):
             if self._months:
                 self._place.pass_fence()
-                self._place.check()
+                self._place.check_run_folder()
                 make_folder(self._place.work)
                 self._place.keep_form()
                 self._place.meaning.keep()
@@ -346,16 +341,3 @@ class InputWriter:
         """Its puts are before the cut. But with checkpoints it is made again."""
         coupling, cuts = self._coupling, self._link.rewinds
         return any(coupling.first_after(cut) <= t < coupling.first_forgotten(cut) for cut in cuts)
-
-    def _version(self, t: int) -> tuple[Target, Layout]:
-        """A file from before an edit has the fields that its frame has."""
-        place = self._place
-        if not (version := version_at(self._coupling.input, self._coupling.window(t)[0])):
-            return place.target, place.layout
-        if version.until not in self._versions:
-            target = replace(place.target, coupling=self._coupling.at(t))
-            self._versions[version.until] = (
-                target,
-                Layout(place.run, target, place.plain, place.levels),
-            )
-        return self._versions[version.until]

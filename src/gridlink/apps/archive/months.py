@@ -4,11 +4,15 @@ A rank keeps running totals for a band of cells in one file, which it replaces w
 read. The file says how far the totals reach, so a read that comes again after a crash is not
 counted twice. After a change of ranks, a rank's cells are cut wherever an earlier band ended,
 since those bands may have come unequally far.
+
+Totals may begin in the middle of a month, if those of its first days are not to be had. At the
+month's end they can be set aside, to await the files of those days (`late_months.py`).
 """
 
 import io
 import logging
 import re
+import shutil
 from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from itertools import pairwise
@@ -20,7 +24,7 @@ from msgspec.structs import replace
 from gridlink import Frame
 from gridlink.apps.archive.compass import components, mean_bearing
 from gridlink.apps.archive.meaning import Meaning, quantities, rescaling
-from gridlink.dates import date_of, month_around
+from gridlink.dates import month_around
 from gridlink.geometry import Floats
 from gridlink.spec import (
     PENDING,
@@ -31,9 +35,11 @@ from gridlink.spec import (
     count_due,
     cut_period,
 )
-from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.durable import make_folder, sync_folder, write_whole
 
 log = logging.getLogger(__name__)
+AWAITING = "awaiting"
+"""Has a folder of totals for each month that awaits files. It is named by the month's end."""
 
 
 def months(
@@ -66,6 +72,9 @@ def take_back(folder: Path, end: int, cells: range | None = None) -> None:
 
     It is for the bands that have any of these `cells`, or for all. Ranks may do so side by side.
     """
+    for late in folder.glob(f"{AWAITING}/[0-9]*"):
+        if int(late.name) > end:
+            shutil.rmtree(late, ignore_errors=True)
     for band in _stored_bands(folder):
         if cells and not (band.start < cells.stop and cells.start < band.stop):
             continue
@@ -171,14 +180,41 @@ class Month:
         if self._reach and end <= self._reach[0]:
             return None  # These cells had finished that month before they had this rank.
         if not self._reach or end > self._reach[1]:
-            if begin != first and self._reach != (first, begin):
-                if end == last:
-                    month = date_of(self._run, first).strftime("%Y-%m")
-                    why = "it was read only in part, or its totals and some files are gone"
-                    log.warning("%s: no mean for %s: %s", self._coupling.key, month, why)
-                return None
-            self._count(first, begin, end, frame, {} if begin == first else self._same_meaning())
-        return (first, last) if end == last else None
+            goes_on = self._reach and first <= self._reach[0] and self._reach[1] == begin
+            since = self._reach[0] if self._reach and goes_on else begin
+            self._count(since, begin, end, frame, self._same_meaning() if goes_on else {})
+        return (first, last) if end == last and self.begins_at(first) else None
+
+    def begins_at(self, time: int) -> bool:
+        """Whether the totals have every read from then on."""
+        return self._reach is not None and self._reach[0] <= time
+
+    @property
+    def reach(self) -> tuple[int, int] | None:
+        return self._reach
+
+    def set_aside(self) -> None:
+        """Keep these totals of a month's last days, until the files of its first days are back."""
+        assert self._reach
+        self.save()
+        make_folder(folder := self._folder / AWAITING / str(self._reach[1]))
+        write_whole(folder / (file := self._file(self.cells)).name, file.read_bytes())
+
+    def add_earlier(self, t: int, frames: Iterable[Frame]) -> None:
+        """Add the reads before the totals' first, as frames of just these cells. It saves nothing.
+
+        The month's last read is at `t`.
+        """
+        assert self._reach
+        self._read, self._places = self._coupling.at(t), slice(None)
+        self._totals = self._unedited(self._same_meaning())
+        self._quantities = quantities(self._read)
+        for frame in frames:
+            for name, total in self._totals.items():
+                share = self._share(frame, name, self._unweighted)
+                share = share if self._read.fields[name].levels else share[:, 0]
+                self._totals[name] = share[: len(total)] + total[: len(share)]
+        self._reach = month_around(self._run, self._reach[0])[0], self._reach[1]
 
     def has_passed(self, end: int) -> bool:
         """Whether a read that ends then would not be counted again."""
@@ -236,7 +272,7 @@ class Month:
                 if damaged := saved.zip.testzip():
                     raise ValueError(f"{damaged} fails its checksum")
                 reach = int(saved["reach"][0]), int(saved["reach"][1])
-                if not self._reach or reach > self._reach:
+                if not self._reach or (reach[1], -reach[0]) > (self._reach[1], -self._reach[0]):
                     read = self._coupling.input.original or self._coupling.input
                     names = saved.get("names", sorted(read.fields))
                     fields = enumerate(map(str, names))

@@ -1,42 +1,40 @@
 """One input's place in an archive: the names of its files, and which run may write them."""
 
-import hashlib
+import dataclasses
 import logging
-from contextlib import nullcontext
+import os
 from functools import partial
 from os.path import basename, relpath
 from pathlib import Path
 from typing import Literal
 
-import msgspec
 from msgspec.structs import replace
 
 from gridlink import Grid, Link, RunHandle
+from gridlink.apps.archive.compression import Compressor
+from gridlink.apps.archive.contents import HIDDEN, bounds_of, content_hash, ends_are_open
 from gridlink.apps.archive.drafts import Drafts, Extents
-from gridlink.apps.archive.folders import note_folder, spare_folder
+from gridlink.apps.archive.files import InputFiles, page_of
+from gridlink.apps.archive.folders import spare_folder
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.level_names import keep_level_names, level_names
-from gridlink.apps.archive.machines_apart import excesses
 from gridlink.apps.archive.meaning import Meaning, quantities
 from gridlink.apps.archive.months import take_back
-from gridlink.apps.archive.series import Series
-from gridlink.apps.archive.signatures import Signatures
+from gridlink.apps.archive.series import Series, order
 from gridlink.apps.archive.target import Target, bare
-from gridlink.apps.archive.writers import Writers
 from gridlink.apps.archive.zarr_series import ZarrSeries
 from gridlink.dates import DAY, date_of, month_around
-from gridlink.errors import ConfigError, RunStopped
-from gridlink.spec import Coupling, InputSpec, count_due, divides, inputs_of
-from gridlink.status import REWOUND
+from gridlink.errors import ConfigError
+from gridlink.spec import count_due, divides, version_at
 from gridlink.util.durable import make_folder, write_whole
-from gridlink.util.exclusive import exclusively
 from gridlink.util.fence import Fence
-from gridlink.util.lives import Course
+from gridlink.util.outside import manifest
+from gridlink.util.outside.claims import Claimant
+from gridlink.util.outside.hold import Hold
+from gridlink.util.outside.manifest import Page
 from gridlink.util.own_files import ONLY_OWNER_WRITES
 
 log = logging.getLogger(__name__)
-HIDDEN = ".gridlink"
-PASSES = f"{HIDDEN}/passes"
 _OWN_SPHERE = "own-sphere"
 Format = Literal["netcdf4", "netcdf3", "zarr"]
 
@@ -65,10 +63,9 @@ class Place:
         target.has_own_sphere = not any(work.glob("*.meaning")) or (work / _OWN_SPHERE).exists()
         self.layout = Layout(self.run, target, self.plain, self.levels)
         self.content, self.format = content, format
-        self._first: int | None = None
-        """The first read that this life has added to the archive."""
-        self._found: list[str] = []
-        """The files that were there as this life began, from its first read on."""
+        self._versions: dict[int | None, tuple[Target, Layout]] = {}
+        self._compressor = Compressor()
+        self._has_entered = self._has_met_a_stranger = False
         self.spare: Path | None = None
         """Where the run's folder has the monthly totals too, so that a backup has its own."""
         self._open(out)
@@ -83,25 +80,28 @@ class Place:
     def _open(self, root: Path) -> None:
         """From now on, the archive's files are reached by that path."""
         name, handle = self.coupling.name, self.handle
+        self._root = root
         self.steps, self.months = self._series(root, self.format == "zarr")
         self.work = root / HIDDEN / f"{name}-{self.content}"
         self.meaning = Meaning(self.target, self.work, handle.grid)
-        entries = root / HIDDEN / f"{name}.writers"
-        self._writers = Writers(entries, self.content, self.cells, self.coupling.input.every)
-        self._writers.is_heir = self._in_run_folder and handle.is_copy
-        self._signatures = Signatures(handle, self.work, self._in_run_folder)
 
     def refuse_other_files(self) -> None:
         """Before the rank joins."""
         # No file comes into sight before the work folder exists, so look for files first.
-        self._strangers = self._writers.strangers()
-        has_files = self.steps.names() or self.months.names()
-        if has_files and (self._strangers or not self.work.exists()):
-            raise ConfigError(
-                f"{self.out} has files of {self.coupling.name} from another run, or with other "
-                "fields, times or another grid. Choose another folder with --out, or move them "
-                f"away with {HIDDEN}."
-            )
+        if self._has_files():
+            page = manifest.read(self.out, self.coupling.name)
+            if not self.work.exists() or (page and page.content != self.content):
+                raise self._strangers()
+
+    def _has_files(self) -> bool:
+        return bool(self.steps.names() or self.months.names())
+
+    def _strangers(self) -> ConfigError:
+        return ConfigError(
+            f"{self.out} has files of {self.coupling.name} from another run, or with other "
+            "fields, times or another grid. Choose another folder with --out, or move them "
+            f"away with {HIDDEN}."
+        )
 
     def _series(self, root: Path, is_zarr: bool) -> list[Series | ZarrSeries]:
         """Of the reads, and of the months."""
@@ -111,54 +111,76 @@ class Place:
             found.append(ZarrSeries(*where, named) if is_zarr else Series(*where))
         return found
 
-    def fence_in(self, link: Link, fence: Fence, course: Course | None) -> None:
-        """Once the rank has joined. It has a `course` where machines share no run folder."""
-        self.course = course
-        self._fence, self.coupling = fence, link.couplings[self.coupling.name]
+    def fence_in(self, link: Link, fence: Fence, claimant: Claimant) -> None:
+        """Once the rank has joined."""
+        name = self.coupling.name
+        self._link, self._fence, self.coupling = link, fence, link.couplings[name]
         self.is_guest = link.component not in self.run.components
         self._open(fence.root)
-        self._writers.run, self._writers.rewinds = link.run_id, link.rewinds
         key = f"{link.component}-{link.run_id}-{len(link.rewinds)}"
         self.drafts = Drafts(self.work / "drafts", key, link.rank)
+        self._files = InputFiles(fence.root, [self.steps, self.months], self._page)
+        lag = int(ends_are_open(self.coupling))
+        self._hold = Hold(claimant, fence, self.out, name, self._files, lag)
+        self._unread = max(link.next_time(name), self.coupling.first)
+        self._held_in = 0
+        """The opening of the fence after which the rank last took hold of the files."""
 
     def pass_fence(self) -> None:
-        """Before anything is written."""
+        """Before anything is written. It takes back what the run's history has abandoned."""
         if not self._fence.is_open:
             self.check_run_folder()
             self._fence.open()
+        if self._held_in != self._fence.openings:
+            unread = partial(self.end_of, self._unread)
+            self._hold.take(self.content, self.is_guest, unread, self._go_back)
+            self._held_in = self._fence.openings
+            self._has_entered = self._has_met_a_stranger = False
+
+    def _page(self) -> Page | None:
+        """Another run's page gives way only if that run has no files here, and cannot go on."""
+        writer = self.content, self.coupling
+        page = page_of(self.handle, self._root, self.out, self.coupling.name, writer)
+        self._has_met_a_stranger |= page is not None and page.content != self.content
+        if self._has_met_a_stranger and self._has_files():
+            raise self._strangers()
+        if page and page.content != self.content and page.stretches and page.holder.folder:
+            owner = Path(os.fsdecode(page.holder.folder))
+            if os.path.exists(owner / "run.json") and not owner.samefile(self.handle.path):
+                raise ConfigError(
+                    f"{self.out} has {self.coupling.name} from another run: the one in {owner}. "
+                    f"Choose another folder with --out, or move {HIDDEN} away."
+                )
+        return page
+
+    def _go_back(self, page: Page, cuts: tuple[int, ...]) -> None:
+        """Take back the totals that have counted abandoned reads."""
+        firsts = [*map(self.coupling.first_abandoned, cuts)]
+        for taking in page.taken:
+            first = self.read_ending_from(taking.stretches[0].first)
+            # A component that makes all those reads again keeps their totals while they agree.
+            if self.is_guest or first < self._unread:
+                firsts.append(first)
+        if firsts and self.work.exists():
+            take_back(self.work, self.bounds(min(firsts))[0])
+
+    def read_ending_from(self, time: int) -> int:
+        """The first whose file ends then or later."""
+        t = self.coupling.round_up(time)
+        while self.end_of(t) < time:
+            t += self.coupling.input.every
+        return t
 
     def follow(self, link: Link, unread: int) -> None:
-        """Remove all drafts, and take back what rewinds and restored backups abandoned."""
-        writers = self._writers
-        if writers.is_abandoned():  # Either this life was, or the run is from a backup.
-            self._fence.confirm()
-        if (writers.is_abandoned() and not writers.heeded()) or writers.is_refused(link.run_id):
-            raise self._another_runs()
-        self._refuse_a_present_owner()
-        excess = self._excess(link, unread)
-        if self._strangers:
-            with self._fence.turn():  # Somebody may be taking back their files.
-                writers.forget(self._strangers)
+        """Remove all drafts, and the totals that this job will not keep up."""
         names = map(self.file_of, (unread - self.coupling.input.every, unread))
         archiver = f"{link.component}.{link.run_id}"
         self.stored.refuse_leaving(self.handle.path, archiver, names)
         self.check_run_folder()
         make_folder(self.work)
         self.drafts.clear()
-        if link.run_id and self._signatures.begin_life():
-            note_folder(self.handle, link, self.out)
+        if link.run_id and os.access(self.handle.path, os.W_OK):
             self._open_spare(spare_folder(self.handle, link, self._work_folder(self.content)))
-        if self.cells and (
-            writers.unheeded() or excess or self._signatures.abandoned(self.coupling.input.every)
-        ):
-            make_folder(writers.lock.parent)
-            # Where files cannot be locked, a component can still go on from a backup.
-            is_needed = writers.unheeded() or self.is_guest
-            lock = exclusively(writers.lock, shared=True) if is_needed else nullcontext()
-            with lock, self._fence.turn():
-                self._leave_abandoned(unread, excess)
-        if self.cells and self.course:
-            self._signatures.adopt(self.course)
         if self.cells and not self.monthly:  # No read will be compared with what totals have.
             take_back(self.work, self.bounds(unread)[0], self.cells)
 
@@ -167,7 +189,7 @@ class Place:
         fenced = self._fence.root / relpath(spare, self.out.resolve())
         if self.monthly and not self._in_run_folder:
             make_folder(spare, ONLY_OWNER_WRITES, within=spare.parents[2])
-            self.spare, rewinds = fenced, self._writers.rewinds
+            self.spare, rewinds = fenced, self._link.rewinds
             heeded = max((int(note.stem) for note in fenced.glob("*.history")), default=0)
             if cuts := rewinds[heeded:]:
                 take_back(fenced, self.bounds(self.coupling.first_abandoned(min(cuts)))[0])
@@ -181,130 +203,52 @@ class Place:
         """The folders that have them."""
         return [self.work, self.spare] if self.spare and self.spare.exists() else [self.work]
 
-    def _excess(self, link: Link, unread: int) -> dict[Path, int]:
-        """As `Signatures.abandoned`, by the run's records. What is in doubt is refused."""
-        signed, handle = self._signatures.files(), self.handle
-        find = partial(excesses, handle, signed, coupling=self.coupling, is_guest=self.is_guest)
-        if not (self.course and self.cells and any(find(self.course))):
-            return {}
-        # Some life may be of a start that came after this rank had asked.
-        found = [*find(handle.learn_starts(link) or self.course)]
-        certain = [each.first for each in found if each.is_certain]
-        anew = min(
-            [unread, *certain, *map(self.coupling.first_abandoned, self._writers.unheeded())]
-        )
-        if doubted := [each for each in found if each.first < anew]:
-            file, first, _ = min(doubted, key=lambda each: each.first)
-            raise ConfigError(
-                f"{self.out} has {self.coupling.name} from a job that was broken off, and a "
-                f"machine's folder has since gone back into that job. So {self.file_of(first)} and "
-                "what that job wrote later may be of a history that was abandoned. If all machines "
-                "were restored, choose another folder with --out. If the run itself has not gone "
-                f"back, delete {self._work_folder(self.content) / file.name}, and start again."
-            )
-        return {each.signature: each.first for each in found}
-
-    def witness(self, course: Course) -> None:
-        """Notes how far the run's records have come."""
-        self.course = course
-        self._signatures.witness(course)
-
-    def _leave_abandoned(self, unread: int, excess: dict[Path, int]) -> None:
-        firsts = [*map(self.coupling.first_abandoned, self._writers.unheeded())]
-        abandoned = self._signatures.abandoned(self.coupling.input.every)
-        abandoned |= {file: first for file, first in excess.items() if file.exists()}
-        if self._writers.predecessors() and not self._in_run_folder:
-            abandoned = {}  # They are its original's.
-        if doubted := [file for file, first in abandoned.items() if first is None]:
-            firsts += self._first_in_doubt(doubted, unread, is_rewound=bool(firsts))
-        known = [first for first in abandoned.values() if first is not None]
-        # A component that makes all those reads again keeps their totals for as long as they agree.
-        if firsts := firsts + [first for first in known if self.is_guest or first < unread]:
-            self._take_back(min(firsts))
-        # Of several ranks, another may be past this one's next read, and never write it again.
-        is_alone = len(self.cells) == self.target.grid.size
-        if firsts := known + [unread] * (is_alone and None in abandoned.values()):
-            self._take_back_files(min(firsts))
-        self._signatures.forget([*abandoned])
-
-    def _first_in_doubt(self, doubted: list[Path], unread: int, is_rewound: bool) -> list[int]:
-        """An earlier release noted no reads of its abandoned life. Some may now be skipped."""
-        coupling = self.coupling
-        if self.is_guest:
-            first = self.file_of(unread) if self._in_run_folder else ""
-            if self.steps.names(first) and not is_rewound:
-                raise self._forgotten(doubted) if self.course else self._another_runs()
-        elif unread == coupling.first and any(p.input.first_read for p in coupling.each_part()):
-            if (removal := _removed_at(self.handle, coupling)) is not None:
-                return [coupling.first_abandoned(removal)]
-            if self.steps.names() != self.steps.names(self.file_of(unread)):
-                raise self._another_runs()
-            return [unread - coupling.input.every]
-        return []
-
-    def _refuse_a_present_owner(self) -> None:
-        """A copy may stand in for a run that is lost, but not for one that may go on itself."""
-        writers, name = self._writers, self.coupling.name
-        owners = {(entry.run, entry.content) for entry in writers.predecessors()}
-        for run, content in () if writers.is_heir else owners:
-            signed = Signatures(self.handle, self._work_folder(content), False).places()
-            beside = [(place, str(self.handle.path.resolve())) for place in signed]
-            for home in writers.home_of(run) or beside:
-                if owner := self.handle.find_other(*home):
-                    raise ConfigError(
-                        f"{self.out} has {name} from another run, such as a copy of this one or "
-                        f"its original: the one in {owner}. Choose another folder with --out: no "
-                        "read is lost."
-                    )
-
-    def _take_back(self, first: int) -> None:
-        """Every step can be repeated. The writers' entries say that all were made."""
-        last, run = first - self.coupling.input.every, self._writers.run
-        # An archive in the run's folder was copied with it, so what others wrote is its own past.
-        if self._writers.are_others_past(run, last) and not self._in_run_folder:
-            raise self._another_runs()
-        self._take_back_files(first)
-        take_back(self.work, self.bounds(first)[0])
-        self._writers.go_back(run, last)
-
-    def _take_back_files(self, first: int) -> None:
-        self.refuse_a_twins()
-        self.steps.take_back(self.steps.names(self.file_of(first)))
-        self.months.take_back(self.months.names(self.month_of(first)))
-
     def take_back_months(self, t: int) -> None:
-        """From that of this read on. Every rank may find cause to."""
+        """From that of this read on, since the read differs from the one that they have."""
+        self._hold.refuse_foreign_from(self.end_of(t))
         with self._fence.turn():
             self.months.take_back(self.months.names(self.month_of(t)))
 
-    def refuse_a_twins(self) -> None:
-        """Before files are taken back."""
-        if self._signatures.are_a_twins():
-            raise self._another_runs()
+    def may_take_back_from(self, t: int) -> bool:
+        """Whether the folder has written the files of this read and the later ones, if any."""
+        return self._hold.owns_from(self.end_of(t))
 
-    def enter(self, t: int, repeated: bool, is_past: bool, has_outlived: bool) -> None:
-        """Before this rank writes anything of that read, which `is_past` for some other rank.
+    def take_back_after(self, t: int) -> None:
+        """The files of later reads. The run has gone back, and will make those again."""
+        if self._hold.has(end := self.end_of(t) + 1) or self._later_files(t):
+            self._hold.give_up_from(end, lambda: self.steps.take_back(self._later_files(t)))
 
-        One that `has_outlived` a rewind is the earlier history's too, so this life adds nothing.
-        """
-        self.check()
-        if not self._writers.enter(self._writers.run, t, repeated):
-            raise self._another_runs()
+    def _later_files(self, t: int) -> list[str]:
+        name = self.file_of(t)
+        return [each for each in self.steps.names(name) if order(each) > order(name)]
+
+    def publish(self, t: int, step: Path, month: Path | None) -> None:
+        """Put a read's finished drafts in place. A file with other values is taken back first."""
+        end, name, month_name = self.end_of(t), self.file_of(t), self.month_of(t)
+
+        def move() -> None:
+            self.steps.take_back(self.steps.names(name))
+
+        if self._hold.has(end):
+            if self.steps.contradicts(step, name):
+                self._hold.give_up_from(end, move)
+            elif month and self.months.contradicts(month, month_name):
+                self._hold.refuse_foreign_from(end)
+        self._hold.note(end)
+        if month:
+            self.months.publish(month, month_name)
+        self.steps.publish(step, name)
+
+    def enter(self, t: int) -> None:
+        """Before this rank writes anything of that read."""
+        self.check_run_folder()
+        self._unread = t
         if not self.work.exists():  # It has been moved away.
             make_folder(self.work)
-        if self._first is None or not self._writers.home_of(self._writers.run):
+            self._has_entered = False
+        if not self._has_entered:
             self.keep_form()
-            is_open = ends_are_open(self.coupling)
-            self._writers.describe(self.handle.folder_id, self.handle.path.resolve(), is_open)
-            self._signatures.sign()
-            if self.course:
-                self._signatures.witness(self.course)
-            self._found = self.steps.names(self.file_of(t))
-            is_past |= (self.is_guest or repeated) and self.file_of(t) in self._found
-            self._first = t + self.coupling.input.every if is_past else t
-        if has_outlived and self._first == t and self.file_of(t) in self._found:
-            self._first = t + self.coupling.input.every
-        self._signatures.note(self._first, t)
+            self._has_entered = True
 
     def keep_form(self) -> None:
         """What later jobs must write in the same way."""
@@ -312,38 +256,32 @@ class Place:
         if self.target.has_own_sphere:
             write_whole(self.work / _OWN_SPHERE, b"", 0o666)
 
-    def check(self) -> None:
-        """Raises if this rank may write here no more."""
-        self.check_run_folder()
-        if self._writers.is_abandoned():  # Ranks of the next history have begun elsewhere.
-            log.warning("The run was rewound, and this rank is of the history that it left.")
-            raise RunStopped(f"{REWOUND}{min(self._writers.unheeded(), default=0)}.")
-        if self._writers.is_refused(self._writers.run) or self._signatures.show_a_twins_reads():
-            raise self._another_runs()
-
     def check_run_folder(self) -> None:
         """Another experiment may take the name of one that has gone."""
         if self._in_run_folder and (fate := self.handle.displacement()):
             raise ConfigError(f"{fate}, with the archive in it.")
 
-    def _another_runs(self) -> ConfigError:
-        return ConfigError(
-            f"{self.out} has files of {self.coupling.name} from another run, such as a copy "
-            "of this one, its original, or what followed a backup that has been restored. Choose "
-            "another folder with --out: no read is lost."
-        )
-
-    def _forgotten(self, signatures: list[Path]) -> ConfigError:
-        files = " and ".join(str(self._work_folder(self.content) / f.name) for f in signatures)
-        return ConfigError(
-            f"{self.out} has {self.coupling.name} from a job of an earlier release, and this "
-            "machine's folder has since gone back to before that job. If all machines were "
-            "restored, choose another folder with --out. If the run itself has not gone back, "
-            f"delete {files}, and start again."
-        )
-
     def bounds(self, t: int) -> tuple[int, int]:
-        return _bounds(self.coupling, t)
+        return bounds_of(self.coupling, t)
+
+    def end_of(self, t: int) -> int:
+        """The time by which the manifest knows that read's file."""
+        return self.bounds(t)[1]
+
+    def version(self, t: int) -> tuple[Target, Layout]:
+        """A file from before an edit has the fields that its frame has."""
+        if not (version := version_at(self.coupling.input, self.coupling.window(t)[0])):
+            return self.target, self.layout
+        if version.until not in self._versions:
+            target = dataclasses.replace(self.target, coupling=self.coupling.at(t))
+            layout = Layout(self.run, target, self.plain, self.levels)
+            self._versions[version.until] = target, layout
+        return self._versions[version.until]
+
+    def finished(self, draft: Path, t: int) -> Path:
+        """A whole draft of that read or its month, in the archive's format."""
+        is_compressed = self.format == "netcdf4"
+        return self._compressor.compressed(draft, self.version(t)[1]) if is_compressed else draft
 
     def number(self, t: int) -> int:
         """Of the read, among the digests."""
@@ -407,43 +345,3 @@ class Place:
         read = replace(read, vectors=(), **files)
         names = [named(read, digest)[:20] for digest in self.handle.lineage(grid)]
         return next((each for each in names if self._work_folder(each).exists()), names[0]), None
-
-
-def ends_are_open(coupling: Coupling) -> bool:
-    """Whether a file lacks the put at the end of its bounds."""
-    return coupling.window(coupling.first)[1] < _bounds(coupling, coupling.first)[1]
-
-
-def _bounds(coupling: Coupling, t: int) -> tuple[int, int]:
-    """The model times that a read stands for. In a merge, each part has its own period."""
-    if not coupling.reduced:
-        return (coupling.window(t)[1],) * 2
-    parts = [p.stands_for(*p.window(t)) for p in coupling.each_part() if p.reduced]
-    return min(begin for begin, _ in parts), max(end for _, end in parts)
-
-
-def before_edits(handle: RunHandle, component: str, name: str) -> list[Coupling]:
-    """An input in each earlier run file that is kept, and has it."""
-    runs = (run.components for run in handle.earlier_specs() if component in run.components)
-    return [found for each in runs if (found := inputs_of(each, component).get(name))]
-
-
-def _removed_at(handle: RunHandle, coupling: Coupling) -> int | None:
-    """The time of the last edit that removed this input, if its run files are kept."""
-    runs = {run.edits or 0: run for run in handle.earlier_specs()}
-
-    def has(number: int) -> bool:
-        component = runs[number].components.get(coupling.consumer)
-        return component is not None and coupling.name in component.inputs
-
-    number = handle.spec().edits or 0
-    while number - 1 in runs and not has(number - 1):
-        number -= 1
-    return (runs[number].edited_at or 0) if {number - 1, number} <= runs.keys() else None
-
-
-def content_hash(token: str, read: InputSpec, digest: str) -> str:
-    read = replace(read, max_behind=1, delivery="auto", grid="", gained_vectors=msgspec.UNSET)
-    read = replace(read, first_read=msgspec.UNSET, repeats_from=msgspec.UNSET)
-    read = replace(read, drops_strays=msgspec.UNSET)
-    return hashlib.sha256(msgspec.json.encode([token, read, digest], order="sorted")).hexdigest()

@@ -3,10 +3,11 @@
 from collections.abc import Iterator
 
 from gridlink import Frame
+from gridlink.apps.archive.contents import before_edits
 from gridlink.apps.archive.digests import Digests, digested_bands
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.meaning import quantities as quantities_of
-from gridlink.apps.archive.place import Place, before_edits
+from gridlink.apps.archive.place import Place
 from gridlink.dates import month_around
 
 

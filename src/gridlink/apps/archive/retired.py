@@ -1,192 +1,149 @@
-"""Takes back what a rewind abandoned of files that no archiver goes on with.
+"""Brings to the run's history the files that no archiver is writing just now.
 
-Their input may have been removed or made anew, their guest may have finished, or their archiver
-may have gone to another folder. The rewinds stay unheeded there, so that an input that returns
-takes back its totals. If a backup undoes the rewind first, the files are put back.
+Their input may have been removed, their guest may have finished, or their archiver may have gone to
+another folder. If a backup makes the files valid again before anybody goes on, they are put back.
 """
 
 import logging
 from collections.abc import Callable, Mapping
-from contextlib import suppress
-from functools import cache, partial
-from os.path import relpath
+from functools import partial
 from pathlib import Path
 
-import msgspec
-
 from gridlink import RunHandle
-from gridlink.apps.archive.folders import has_written, known_folders
-from gridlink.apps.archive.place import HIDDEN, PASSES
-from gridlink.apps.archive.ranks import POSITIONS, components_in
-from gridlink.apps.archive.series import Move, Series
-from gridlink.apps.archive.signatures import Signatures
-from gridlink.apps.archive.unnoted_ends import were_open
-from gridlink.apps.archive.writers import Writers, entries_in
-from gridlink.apps.archive.zarr_series import ZarrSeries
-from gridlink.apps.archive.zarr_store import rejoin
+from gridlink.apps.archive.contents import HIDDEN, PASSES
+from gridlink.apps.archive.files import InputFiles, page_of
+from gridlink.apps.archive.upgrade.pages import converted, earlier_inputs
+from gridlink.apps.archive.zarr_series import every_series
 from gridlink.apps.consumer import Consumer
-from gridlink.errors import ConfigError
-from gridlink.util.durable import sync_folder, write_whole
-from gridlink.util.exclusive import exclusively
-from gridlink.util.fence import as_visitor
+from gridlink.errors import ConfigError, GridlinkError
+from gridlink.util.fence import Fence, as_visitor
+from gridlink.util.outside import manifest, notes
+from gridlink.util.outside.claims import Claim, Claimant, is_recording
+from gridlink.util.outside.hold import give_seal, returning, settle
+from gridlink.util.outside.manifest import DamagedManifest, Page
+from gridlink.util.outside.stretches import EARLIER
 
 log = logging.getLogger(__name__)
-_History = Callable[[], tuple[tuple[str, ...], tuple[int, ...]]]
-"""As `RunHandle.history`."""
-_SPARED = (
-    "%s has %s from before a rewind. It is left as it is, since the run's folder was copied, moved "
-    "or restored after that was written, and another folder may still have that history."
-)
-_ENDS_AT_THE_CUT = (
-    "%s: an earlier release wrote %s, and its lag is not on record. So what ends just at the cut "
-    "moves to rewound/ too. If it was read with a --lag, that much is still valid."
-)
 
 
 def take_back_retired(consumer: Consumer, out: Path, contents: Mapping[str, str]) -> None:
     """Before the rank joins. `contents` tells what each of its own inputs writes."""
     handle = consumer.handle
-    history = partial(handle.history, consumer.run.stalled)
-    _visit(handle, history, out, consumer.name, contents)
+    claimant = handle.claimant(consumer.run.stalled)
+    _visit_all(handle, claimant, out, contents)
     if consumer.own_rank == 0:
-        take_back_elsewhere(handle, history, consumer.name, out)
+        take_back_elsewhere(handle, claimant, out)
 
 
-def take_back_elsewhere(
-    handle: RunHandle, history: _History, archiver: str = "", out: Path | None = None
-) -> None:
-    """In the run's folders, but for the `out` of that `archiver`. Their faults stop no run."""
-    for folder in known_folders(handle):
+def take_back_elsewhere(handle: RunHandle, claimant: Claimant, out: Path | None = None) -> None:
+    """In all the run's archives but `out`. Their faults stop no run."""
+    for folder in notes.known_folders(handle.path):
         try:
-            if folder.exists() and not (out and out.exists() and folder.samefile(out)):
-                _visit(handle, history, folder, archiver, None)
-        except (OSError, ConfigError) as error:
-            log.warning("%s may keep files that a rewind has abandoned: %s", folder, error)
+            is_own = out and out.exists() and folder.exists() and folder.samefile(out)
+            if not (is_own or is_recording(folder)):
+                _visit_all(handle, claimant, folder, {})
+        except (OSError, GridlinkError) as error:
+            log.warning("%s may keep files that the run has abandoned: %s", folder, error)
 
 
-def _visit(
-    handle: RunHandle,
-    history: _History,
-    out: Path,
-    archiver: str,
-    contents: Mapping[str, str] | None,
-) -> None:
-    """Without `contents`, the archiver does not write here."""
-    components, archivers = handle.spec().components, components_in(out / HIDDEN / POSITIONS)
-    readers = {name for name, spec in components.items() if not spec.outputs}
-    archivers = archivers or readers  # The earliest releases left no signs.
-    present = archivers & components.keys() - {archiver} - _detached(handle)
-    others = {name for each in present for name in components[each].inputs} - {*(contents or ())}
-    is_own, first_heard = out.resolve().is_relative_to(handle.path.resolve()), cache(history)
-    for folder in out.glob(f"{HIDDEN}/*.writers"):
-        name = folder.stem
-        for content, run in {(entry.content, entry.run) for entry in entries_in(folder)}:
-            files = partial(_Files, name, content, run)
-            goes_on = name in others or content == (contents or {}).get(name)
-            has_takings = bool(files(out).takings())
-            if not run or (goes_on and not has_takings):
-                continue
-            runs, rewinds = first_heard()
-            if run not in runs[0 if is_own else -1 :]:
-                continue
-            signatures = Signatures(handle, folder.with_name(f"{name}-{content}"), is_own)
-            is_foreign = signatures.are_a_twins() if contents else signatures.may_be_anothers()
-            if has_takings and not is_foreign:
-                as_visitor(out, PASSES, partial(_put_back, files, history))
-            if goes_on or not files(out).unheeded(rewinds):
-                continue
-            if (is_open := files(out).writers.ends_are_open()) is None:
-                is_open = were_open(handle, out, name, content, archivers)
-            if not (taken := files(out).count_abandoned(rewinds, bool(is_open))):
-                continue
-            if is_foreign or not (contents or is_own or has_written(handle, out)):
-                log.warning(_SPARED, out, name)
-                continue
-            if is_open is None and taken > files(out).count_abandoned(rewinds, True):
-                log.warning(_ENDS_AT_THE_CUT, out, name)
-            with exclusively(files(out).writers.lock, shared=True):
-                as_visitor(out, PASSES, partial(_take_back, files, history, bool(is_open)))
+def convert(handle: RunHandle, out: Path) -> None:
+    """Write the pages that an earlier release's files lack, so that a start can check them."""
+
+    def work(name: str, fence: Fence) -> None:
+        if page := due(fence.root, name):
+            manifest.write(fence.root, name, page)
+
+    def due(root: Path, name: str) -> Page | None:
+        page, claimant = page_of(handle, root, out, name), handle.claimant()
+        if not (page and page.holder.start == EARLIER):
+            return None
+        if Claim(claimant, claimant.past(), out, name, page).original():
+            notes.forget_folder(handle.path, out)
+            return None
+        return page
+
+    for name in inputs_in(out):
+        if due(out, name):
+            as_visitor(out, PASSES, partial(work, name))
 
 
-def _detached(handle: RunHandle) -> set[str]:
-    """The components that will never read again, as far as a stopped run tells."""
-    with suppress(ConfigError):
-        if handle.stopped:
-            return handle.last_detached()
-    return set()
+def inputs_in(out: Path) -> list[str]:
+    return sorted({*manifest.names(out), *earlier_inputs(out)})
 
 
-class _Taking(msgspec.Struct):
-    rewinds: tuple[int, ...]
-    entries: set[str]
-    """The writers'. While they stay the same, nobody has gone on with the files."""
-    moves: list[tuple[str, str, bool]]
+def _visit_all(handle: RunHandle, claimant: Claimant, out: Path, own: Mapping[str, str]) -> None:
+    for name in inputs_in(out):
+        try:
+            if name in own and (out / HIDDEN / f"{name}-{own[name]}").exists():
+                continue  # The rank itself will see to those.
+            if page := page_of(handle, out, out, name):
+                _visit(handle, claimant, out, name, page)
+        except ConfigError as error:
+            log.warning("%s is left as it is. %s", name, error)
 
 
-class _Files:
-    """Those of one input, in the archive that is reached by `root`."""
+def _visit(handle: RunHandle, claimant: Claimant, out: Path, name: str, page: Page) -> None:
+    def due(page: Page | None) -> Claim | None:
+        if page is None or page.run != claimant.run:
+            return None
+        claim = Claim(claimant, claimant.past(), out, name, page)
+        return claim if _needs_a_visit(claim) else None
 
-    def __init__(self, name: str, content: str, run: str, root: Path) -> None:
-        self._name, self._root, self._folder = name, root, root / HIDDEN / f"{name}.writers"
-        self.writers = Writers(self._folder, content, range(0), 1)
-        self.writers.run = run
+    def work(fence: Fence) -> None:
+        files = _files(handle, fence, out, name)
+        if claim := due(files.page()):
+            settle(claim, fence, files)
+            manifest.write(fence.root, name, claim.page)
 
-    def unheeded(self, rewinds: tuple[int, ...]) -> tuple[int, ...]:
-        """Only a rewind proves files abandoned. A visitor's lack of one proves nothing."""
-        (writers := self.writers).rewinds = rewinds
-        is_known = writers.has_entries() and not writers.are_of_another_history()
-        return writers.unheeded() if is_known else ()
-
-    def abandoned(
-        self, rewinds: tuple[int, ...], is_open: bool
-    ) -> list[tuple[Series | ZarrSeries, list[str]]]:
-        found: list[tuple[Series | ZarrSeries, list[str]]] = []
-        for folder in ("", "monthly") if (cuts := self.unheeded(rewinds)) else ():
-            where = self._name, self._root / folder, self._root / "rewound" / folder
-            for series in Series(*where), ZarrSeries(*where, f"{self._name} at t={{}}".format):
-                found.append((series, series.ending_from(min(cuts) + is_open)))
-        return found
-
-    def count_abandoned(self, rewinds: tuple[int, ...], is_open: bool) -> int:
-        return sum(len(names) for _, names in self.abandoned(rewinds, is_open))
-
-    def entries(self) -> set[str]:
-        return {entry.name for entry in entries_in(self._folder)}
-
-    def takings(self) -> list[_Taking]:
-        """Those that can still be undone, in order."""
-        with suppress(FileNotFoundError, msgspec.DecodeError):
-            found = msgspec.json.decode(self.writers.taken.read_bytes(), type=list[_Taking])
-            return [each for each in found if each.entries == self.entries()]
-        return []
-
-    def note(self, takings: list[_Taking]) -> None:
-        write_whole(self.writers.taken, msgspec.json.encode(takings), 0o666)
+    if due(page):
+        as_visitor(out, PASSES, work)
 
 
-def _take_back(at: Callable[[Path], _Files], history: _History, is_open: bool, root: Path) -> None:
-    """It looks again. A live guest may have been quicker, or a rank that began the input anew."""
-    files, (_, rewinds) = at(root), history()
-    for series, names in files.abandoned(rewinds, is_open):
-        if moves := series.take_back(names):
-            paths = [(relpath(old, root), relpath(new, root), whole) for old, new, whole in moves]
-            files.note([*files.takings(), _Taking(rewinds, files.entries(), paths)])
+def _needs_a_visit(claim: Claim) -> bool:
+    holder, own, past = claim.page.holder, claim.as_holder(), claim.past
+    is_listed = holder.start in ("", EARLIER, *(start.id for start in past.starts))
+    if claim.claimant.is_apart and not (past.seal and is_listed):
+        return False  # What one machine knows of the run may be out of date.
+    if claim.original() or not (past.seal or claim.owns_all):
+        return False
+    is_own = holder.seal == own.seal or claim.owns_all
+    if is_own and (holder.start == EARLIER or holder.folder != own.folder):
+        return True
+    is_in_its_place = is_own or holder.folder == own.folder
+    return bool(claim.verdict().stale or (is_in_its_place and returning(claim)))
 
 
-def _put_back(at: Callable[[Path], _Files], history: _History, root: Path) -> None:
-    files, (_, rewinds) = at(root), history()
-    takings = files.takings()
-    while takings and (last := takings[-1]).rewinds != rewinds[: len(last.rewinds)]:
-        for old, new, is_whole in reversed(last.moves):
-            _undo(Move(root / old, root / new, is_whole))
-        files.note(takings := takings[:-1])
+def _files(handle: RunHandle, fence: Fence, out: Path, name: str) -> InputFiles:
+    series = [each for part in ("", "monthly") for each in every_series(name, fence.root, part)]
+    return InputFiles(fence.root, series, partial(page_of, handle, fence.root, out, name))
 
 
-def _undo(move: Move) -> None:
-    """Unless a user has since taken either end away, or filled the place."""
-    if move.to.exists() and move.source.exists() != move.is_whole:
-        if move.is_whole:
-            move.to.rename(move.source)
-        else:
-            rejoin(move.source, move.to)
-        sync_folder(move.source.parent)
+def adopt(
+    handle: RunHandle, claimant: Claimant, out: Path, lag_of: Callable[[str], int | None]
+) -> list[str]:
+    """Give the run's files there the folder's seal name, and move the stale ones.
+
+    `lag_of` tells for an input what its stretches do not. It returns the inputs that it adopted.
+    """
+    adopted = set[str]()
+
+    def work(name: str, fence: Fence) -> None:
+        files = _files(handle, fence, out, name)
+        try:
+            page = manifest.read(fence.root, name)
+        except DamagedManifest:
+            manifest.write_last(fence.root, name, None)
+            page = None
+        if page is None or page.holder.start == EARLIER:
+            page = converted(handle, out, name, is_adopted=True) or page
+        if page and page.run == claimant.run:
+            page.assume_lag(lag_of(name))
+            claim = Claim(claimant, claimant.past(), out, name, page, is_adopting=True)
+            settle(claim, fence, files)
+            give_seal(page, claim.past.seal)
+            manifest.write(fence.root, name, page)
+            adopted.add(name)
+
+    for name in inputs_in(out):
+        as_visitor(out, PASSES, partial(work, name))
+    return sorted(adopted)

@@ -37,16 +37,29 @@ class Series:
         found = filter(self._pattern.fullmatch, (file.name for file in self._folder.glob("*")))
         return sorted((name for name in found if order(name) >= order(first)), key=order)
 
-    def ending_from(self, time: int) -> list[str]:
-        """Those whose bounds are known to end then or later."""
-        found: list[str] = []
+    def ends_from(self, time: int) -> dict[str, int]:
+        """In order, those whose bounds are known to end then or later, each with its end."""
+        found = {}
         for name in reversed(self.names()):
-            record = self.record(name)
-            if (ends := record.get("time_bnds", record.get("time"))) is not None:
-                if ends.max() < time:
+            if (end := self.end_of(name)) is not None:
+                if end < time:
                     break
-                found.insert(0, name)
-        return found
+                found[name] = end
+        return dict(reversed(found.items()))
+
+    def end_of(self, name: str) -> int | None:
+        """None if the file cannot be read."""
+        with suppress(OSError, RuntimeError, IndexError), dataset(self._folder / name) as file:
+            return int(file["time_bnds" if "time_bnds" in file.variables else "time"][:].max())
+        return None
+
+    def written(self) -> dict[str, int]:
+        """In order, when each file was last changed, in nanoseconds."""
+        return {name: (self._folder / name).stat().st_mtime_ns for name in self.names()}
+
+    def contradicts(self, draft: Path, name: str) -> bool:
+        """Whether a file has the name already, and other bytes."""
+        return (file := self._folder / name).exists() and not filecmp.cmp(draft, file, False)
 
     def record(self, name: str) -> Record:
         """Empty if the file cannot be read."""
@@ -61,10 +74,14 @@ class Series:
         """A file that has the name already is taken back, unless it has the very same bytes."""
         if not self._folder.exists():
             make_folder(self._folder)
-        if (file := self._folder / name).exists() and not filecmp.cmp(draft, file, shallow=False):
+        if self.contradicts(draft, name):
             self.take_back([name])
-        draft.replace(file)
+        draft.replace(self._folder / name)
         sync_folder(self._folder)
+
+    def insert(self, draft: Path, name: str) -> None:
+        """Add a file that later ones may follow already."""
+        self.publish(draft, name)
 
     def take_back(self, names: Sequence[str]) -> list[Move]:
         moves: list[Move] = []

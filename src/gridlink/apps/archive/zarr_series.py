@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from gridlink.apps.archive.series import Move, Record, order
+from gridlink.apps.archive.series import Move, Record, Series, order
 from gridlink.apps.archive.zarr_store import ZarrStore
 
 log = logging.getLogger(__name__)
@@ -27,8 +27,19 @@ class ZarrSeries:
         found = (name for store in self._stores().values() for name in store.names())
         return sorted((name for name in found if order(name) >= order(first)), key=order)
 
-    def ending_from(self, time: int) -> list[str]:
-        return [name for store in self._stores().values() for name in store.ending_from(time)]
+    def ends_from(self, time: int) -> dict[str, int]:
+        ends = (each for store in self._stores().values() for each in store.ends().items())
+        return {name: end for name, end in ends if end >= time}
+
+    def end_of(self, name: str) -> int | None:
+        return self.ends_from(0).get(name)
+
+    def written(self) -> dict[str, int]:
+        return {n: t for store in self._stores().values() for n, t in store.written().items()}
+
+    def contradicts(self, draft: Path, name: str) -> bool:
+        stores = self._stores().values()
+        return name in self.names(name) and not any(store.has(draft) for store in stores)
 
     def record(self, name: str) -> Record:
         holders = (store for store in self._stores().values() if name in store.names())
@@ -54,8 +65,15 @@ class ZarrSeries:
             log.warning("%s, so %s goes on in %s.", obstacle, self._input, self._name(last))
         self._store(last).append(draft)
 
+    def insert(self, draft: Path, name: str) -> None:
+        """A store only grows at its end, so a record that later ones follow begins the next."""
+        if not self.names(name):
+            return self.publish(draft, name)
+        last = max(self._stores()) + 1
+        log.warning("%s comes late, so %s goes on in %s.", name, self._input, self._name(last))
+        self._store(last).append(draft)
+
     def take_back(self, names: Sequence[str]) -> list[Move]:
-        """They are the last ones."""
         stores = [*self._stores().values()] if names else []
         return [move for store in reversed(stores) for move in store.take_back(names)]
 
@@ -70,3 +88,9 @@ class ZarrSeries:
 
     def _name(self, number: int) -> str:
         return self._input + f".{number}" * (number > 1) + ".zarr"
+
+
+def every_series(input: str, root: Path, part: str = "") -> list[Series | ZarrSeries]:
+    """An input's files and its stores, for those who do not know its format or its times."""
+    where = input, root / part, root / "rewound" / part
+    return [Series(*where), ZarrSeries(*where, f"{input} at t={{}}".format)]

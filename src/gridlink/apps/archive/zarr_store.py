@@ -43,8 +43,22 @@ class ZarrStore:
     def names(self) -> list[str]:
         return [self._named(int(each.min())) for each in self._bounds()]
 
-    def ending_from(self, time: int) -> list[str]:
-        return [self._named(int(each.min())) for each in self._bounds() if each.max() >= time]
+    def ends(self) -> dict[str, int]:
+        """Of each record's bounds."""
+        return {self._named(int(each.min())): int(each.max()) for each in self._bounds()}
+
+    def written(self) -> dict[str, int]:
+        """When each record's first field was last changed, in nanoseconds."""
+        metadata, found = self._metadata(), {}
+        for key in sorted(_with_records(metadata) - {*_TIMES}):
+            dimensions = len(metadata[f"{key}/.zarray"]["shape"])
+            for at, name in enumerate(self.names()):
+                if (
+                    name not in found
+                    and (file := self._path / key / _key([at], dimensions)).exists()
+                ):
+                    found[name] = file.stat().st_mtime_ns
+        return {name: found[name] for name in self.names() if name in found}
 
     def record(self, name: str) -> Record:
         """Without the fields that cannot be read."""
@@ -138,12 +152,23 @@ class ZarrStore:
         return {area.dimensions: (stored > 0) & ~(area[:] > 0)}
 
     def take_back(self, names: Collection[str]) -> list[Move]:
-        """From the first of them on."""
-        wanted = set(names)
-        for at, name in enumerate(self.names()):
-            if name in wanted:
-                return [self._cut(at, name)]
-        return []
+        """The last records are cut off. One that others follow stays, but loses its fields."""
+        wanted, own = set(names), self.names()
+        kept = max((at + 1 for at, name in enumerate(own) if name not in wanted), default=0)
+        if holes := {at for at in range(kept) if own[at] in wanted}:
+            self._empty(holes, own[min(holes)])
+        return [self._cut(kept, own[kept])] if kept < len(own) else []
+
+    def _empty(self, records: Collection[int], name: str) -> None:
+        metadata, copy = self._metadata(), unused(self._rewound)
+        self._link(metadata, records, copy)
+        _commit(copy, metadata, len(self.names()))
+        for key in _with_records(metadata) - {*_TIMES}:
+            for file in (self._path / key).glob("[0-9]*"):
+                if int(file.name.partition(".")[0]) in records:
+                    file.unlink()
+            sync_folder(self._path / key)
+        tell_of_going_back(name, copy.parent, len(records))
 
     def _cut(self, kept: int, name: str) -> Move:
         """The store in `rewound` has all the times, but fields only in the records taken back."""
@@ -161,7 +186,7 @@ class ZarrStore:
         tell_of_going_back(name, copy.parent, count - kept)
         return Move(self._path, copy, is_whole=not kept)
 
-    def _link(self, metadata: _Metadata, records: range, copy: Path) -> None:
+    def _link(self, metadata: _Metadata, records: Collection[int], copy: Path) -> None:
         fields = _with_records(metadata) - {*_TIMES}
         for key in {path.partition("/")[0] for path in metadata if "/" in path}:
             make_folder(copy / key)

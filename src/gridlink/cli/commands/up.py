@@ -23,6 +23,8 @@ def command(
     """Start a run's brokers in the background, or those that are missing, and resume its data."""
     import shlex
 
+    from gridlink import RunHandle
+    from gridlink.cli.abandoned_files import prepare
     from gridlink.client.old_grids import accept_old_grids
     from gridlink.config.runfile import load
     from gridlink.launch.local import up
@@ -31,6 +33,7 @@ def command(
 
     run, place = load(run_file, why_no_shares), RunFolder(folder)
     place.hold()
+    prepare(RunHandle(place))
     if keep_old_grid:
         accept_old_grids(place)
     up(run, place, brokers, simulate_machines, redecompose, remask)

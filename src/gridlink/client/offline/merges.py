@@ -12,14 +12,13 @@ from msgspec.structs import replace
 
 from gridlink.client.frame import Frame
 from gridlink.client.offline.playback import Playback
-from gridlink.client.offline.recording import read_label, sign_part
+from gridlink.client.offline.recording import read_label
 from gridlink.client.offline.recording_file import Track, coverages
 from gridlink.config.coupling import Coupling, MergedCoupling
 from gridlink.errors import ConfigError, EndOfStream
 from gridlink.grids.arrays import Floats
 from gridlink.plan.coverage import plain
 from gridlink.plan.registration import LocalCells
-from gridlink.wire.folder import RunFolder
 
 
 class PartTrack(Track):
@@ -47,12 +46,11 @@ class MergedPlayback(Playback):
 
 
 def record_coverage(
-    root: Path, coupling: Coupling, share: LocalCells, coverage: Floats, since: int, run: RunFolder
+    root: Path, coupling: Coupling, share: LocalCells, coverage: Floats, since: int
 ) -> None:
     """Each job has its own, since the producer's mask may have changed."""
     named = replace(plain(coupling), name=f"{coupling.name}+coverage@{since}")
     track, t = Track.create(root, named, share), read_label(root).begin
-    sign_part(track.path.parent, run)
     track.write(Frame(t, (t, t), {"x": np.ma.MaskedArray(coverage)}, lambda _: coverage))
 
 

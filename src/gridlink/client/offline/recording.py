@@ -3,7 +3,6 @@
 import os
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import count
 from pathlib import Path
 
 import msgspec
@@ -14,20 +13,12 @@ from gridlink.client.getting.budgets import budgeted
 from gridlink.config.coupling import Coupling, couplings, gets_of
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.util.durable import make_folder, sync_folder, write_whole
-from gridlink.util.lives import (
-    Course,
-    begin_life,
-    has_start,
-    is_abandoned,
-    may_have_gone_on,
-    start_of,
-)
+from gridlink.upgrade.recordings import origins
+from gridlink.util.durable import sync_folder, write_whole
 from gridlink.wire.folder import RunFolder
 
 FORMAT = 3
 """Format 1 has a rank's frames in one file, from time 0 on. Its checksums know only the time."""
-_STARTS = ".starts"
 BY_UMASK = 0o666
 """A recording holds no secret, and somebody else may be the one to replay it."""
 
@@ -44,7 +35,7 @@ class Label(msgspec.Struct, frozen=True, kw_only=True):
     format: int
     component: str
     origin: str
-    """Tells runs apart. It stays the same along a chain of jobs."""
+    """Tells runs apart. It stays the same along a chain of jobs, and in a copy."""
     run: RunSpec
     digest: str = ""
     """Of `run` as it is written. The first release wrote none."""
@@ -86,19 +77,17 @@ def read_label(path: Path) -> Label:
 
 def write_label(path: Path, folder: RunFolder, run: RunSpec, component: str) -> None:
     """Begin a recording, or check that the one here can go on with this run file."""
-    import hashlib
-
-    identity, token = folder.manifest().identity, folder.token()
-    branch = f" {identity.run}" if identity and identity.copy_of else ""  # It shares the token.
-    origin = hashlib.sha256(f"recording {token}{branch}".encode()).hexdigest()
+    origin = origins(folder)[0]
     path.mkdir(parents=True, exist_ok=True)
     with suppress(PermissionError):
         sync_folder(path.parent)
     label = Label(format=FORMAT, component=component, origin=origin, run=run)
     _write_first(path / "recording.json", _encoded(label))
     found = read_label(path)
-    if (found.component, found.origin) != (component, origin):
-        raise _taken(path, "another run" if found.origin != origin else found.component)
+    if found.origin not in origins(folder):
+        raise _taken(path, "another run")
+    if found.component != component:
+        raise _taken(path, found.component)
     if _layouts(found.run, component) != _layouts(run, component):
         raise ConfigError(
             f"{path} was begun before the inputs of {component} were edited. Record into "
@@ -109,77 +98,6 @@ def write_label(path: Path, folder: RunFolder, run: RunSpec, component: str) -> 
             f"{path} was begun before an edit of `budget`, `normalize`, `areas`, `vectors` or "
             "`extensive`, which change its budgets. Record into another folder."
         )
-    _follow_crossing(path, folder)
-
-
-def _follow_crossing(path: Path, folder: RunFolder) -> None:
-    """A folder that has come to another file system takes the recording over, as if it was moved.
-
-    If the folder that it came from goes on too, before or after that, it was a copy.
-    """
-    last, crossing = "", folder.manifest().crossing
-    refusal = _taken(path, "a copy of this run, on another file system")
-    for number in count(1):
-        file = path / f".crossing.{number}"
-        if last == crossing:
-            if file.exists():
-                raise refusal
-            return
-        life = path / ".life"
-        is_takeover = life.exists() and not file.exists()
-        if is_takeover and may_have_gone_on(folder.path, _place(folder), life.read_text()):
-            raise refusal
-        _write_first(file, crossing.encode())
-        last = file.read_text()
-
-
-def sign(path: Path, folder: RunFolder) -> None:
-    """One rank does, so that no folder from before this job can take the recording over."""
-    if life := begin_life(folder.path, _place(folder)):
-        write_whole(path / ".life", life.encode(), BY_UMASK)
-
-
-def sign_part(part: Path, folder: RunFolder) -> None:
-    """A folder in the recording, so that a backup from before it was begun can disown it."""
-    if not any(part.glob("*.life")) and (life := begin_life(folder.path, _place(folder))):
-        write_whole(part / f"{life}.life", b"", BY_UMASK)
-
-
-def is_disowned(part: Path, folder: RunFolder, course: Course | None) -> bool:
-    lives = [file.stem for file in part.glob("*.life")]
-    return bool(lives) and all(is_undone(part.parent, folder, course, life) for life in lives)
-
-
-def note_start(path: Path, course: Course | None) -> None:
-    """Where machines share no folder, a life may later be judged on another machine."""
-    if course and course.starts and not (note := path / _STARTS / course.starts[-1]).exists():
-        make_folder(note.parent)
-        write_whole(note, "\n".join(course.starts).encode(), BY_UMASK)
-
-
-def is_undone(path: Path, folder: RunFolder, course: Course | None, life: str) -> bool:
-    """Whether a restored backup has abandoned this life of the recording's."""
-    if is_abandoned(folder.path, _place(folder), life):
-        return True
-    start = start_of(life)
-    if not (course and course.starts and start) or has_start(folder.path, start):
-        return False
-    with suppress(FileNotFoundError):
-        seen = (path / _STARTS / start).read_text().split()
-        # Otherwise it has only come after this rank had asked.
-        return course.starts[-1] not in seen and course.has_abandoned(start, seen)
-    return False
-
-
-def _place(folder: RunFolder) -> str:
-    return home.nonce if (home := folder.manifest().home) else ""
-
-
-def adopt(path: Path, run_id: str) -> None:
-    """Once a rank has joined, and so knows which run it is in: runs may share a token."""
-    _write_first(path / "run", run_id.encode())
-    if (path / "run").read_bytes() != run_id.encode():
-        raise _taken(path, "another run")
 
 
 def follow_edits(path: Path, run: RunSpec, end_of: Callable[[Coupling], int]) -> None:

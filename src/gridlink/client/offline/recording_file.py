@@ -1,8 +1,7 @@
 """A recording of one component's inputs, as files.
 
     recording.json          the label
-    run                     the identity of the run
-    history                 how many of the run's rewinds it has heeded
+    .gridlink/manifest/     which starts of the run wrote the frames, and which holds them
     INPUT/HASH.cells        the global indices of one rank's cells, and the grid's digest
     INPUT/HASH.frames       that rank's frames. Each further GiB is in HASH.frames.N
     INPUT/HASH.sourceless   a bit for each of those cells, set if no producer cell reached it
@@ -19,7 +18,7 @@ data.
 
 import os
 import shutil
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -105,44 +104,25 @@ def end_of_frames(root: Path, coupling: Coupling) -> int:
     return max((track.end() for track in Track.every(root, coupling)), default=0)
 
 
-def take_back(root: Path, inputs: Iterable[Coupling], rewinds: Sequence[int]) -> None:
-    """Move the frames that the run's rewinds have abandoned to `rewound/`."""
-    with exclusively(root / ".lock"):
-        note = root / "history"
-        heeded = note.read_bytes() if note.exists() else b"0"
-        if not (heeded.isdigit() and len(heeded) < 19):
-            raise damaged(note)
-        if int(heeded) == len(rewinds):
-            return
-        unheeded = rewinds[int(heeded) :]  # None, if the run has been restored from a backup.
-        for coupling in inputs if unheeded else ():
-            files: list[RecordingFile] = [Sent(root, coupling)] if coupling.input.budget else []
-            files += Received.every(root, coupling)
-            files += Track.every(root, coupling)
-            for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
-                files += Track.every(root, part)
-            if counted := of_counted(coupling):
-                files += Track.every(root, counted)
-            first = coupling.first_abandoned(min(unheeded))
-            for file in files:
-                file.cut_off(first)
-            goes_on_at = min(unheeded) if coupling.checkpoint_every else first
-            for part in coupling.each_part():
-                for since, folder in coverages(root, part.name).items():
-                    if since > goes_on_at:
-                        _set_aside(folder)
-        write_whole(note, b"%d" % len(rewinds), BY_UMASK)
+def take_back(root: Path, coupling: Coupling, first: int) -> None:
+    """Move an input's frames from that time on to `rewound/`."""
+    files: list[RecordingFile] = [Sent(root, coupling)] if coupling.input.budget else []
+    files += Received.every(root, coupling)
+    files += Track.every(root, coupling)
+    for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
+        files += Track.every(root, part)
+    if counted := of_counted(coupling):
+        files += Track.every(root, counted)
+    first = max(first, coupling.round_up(read_label(root).begin))
+    for file in files:
+        file.cut_off(first)
 
 
-def take_back_coverages(root: Path, is_abandoned: Callable[[Path], bool]) -> None:
-    """Those of the jobs that followed a backup which has been restored."""
-
-    def abandoned() -> list[Path]:
-        return [*filter(is_abandoned, root.glob("*+coverage@*"))]
-
-    if abandoned():
-        with exclusively(root / ".lock"):
-            for folder in abandoned():
+def take_back_coverages(root: Path, coupling: Coupling, time: int) -> None:
+    """Those of the jobs that began after this time."""
+    for part in coupling.each_part():
+        for since, folder in coverages(root, part.name).items():
+            if since > time:
                 _set_aside(folder)
 
 
@@ -157,6 +137,8 @@ class RecordingFile:
     def __init__(self, path: Path, coupling: Coupling, layout: np.dtype[np.void]) -> None:
         self.path, self.layout, self._root = path, layout, path.parent.parent
         self._every, self._size = coupling.input.every, 8 + layout.itemsize
+        self.before_cut: Callable[[int], None] = lambda _: None
+        """Is given the time from which `store` is about to replace records. It may refuse."""
         label = read_label(self._root)
         self._begin, self._per_file, self._owner = label.begin, 1 << 63, ""
         if label.format > 1:
@@ -168,6 +150,7 @@ class RecordingFile:
         content = record.tobytes()
         if self._abandoned(t, record):
             # The run has gone back with no rewind, as to a backup. What follows is not its future.
+            self.before_cut(t)
             with exclusively(self._root / ".lock"):
                 for abandoned in self._abandoned(t, record):
                     abandoned.cut_off(t)

@@ -26,15 +26,7 @@ from gridlink.client.offline.merges import (
     recorded_coverage,
 )
 from gridlink.client.offline.playback import Playback
-from gridlink.client.offline.recording import (
-    adopt,
-    follow_edits,
-    is_disowned,
-    note_start,
-    read_label,
-    sign,
-    write_label,
-)
+from gridlink.client.offline.recording import follow_edits, read_label, write_label
 from gridlink.client.offline.recording_file import (
     CountedTrack,
     Received,
@@ -43,13 +35,11 @@ from gridlink.client.offline.recording_file import (
     Windows,
     end_of_frames,
     of_counted,
-    take_back,
-    take_back_coverages,
 )
+from gridlink.client.offline.recording_manifest import PASSES, hold_input
 from gridlink.client.offline.repeated_cells import RepeatedCells, Seat
-from gridlink.client.offline.track_signatures import TrackSignatures
 from gridlink.client.out.arrays import OutArrays, OutForms
-from gridlink.client.presence import fence_for, learn_starts
+from gridlink.client.presence import claimant_of, fence_for, live_past
 from gridlink.client.putting.closing_put import ClosingPut
 from gridlink.client.putting.labels import Labels
 from gridlink.config.coupling import Coupling, MergedCoupling, gets_of
@@ -100,9 +90,8 @@ class RecordingLink(Link):
         self._noted: set[str] = set()
         """The inputs of which this life has recorded which cells have sources."""
         try:
-            self._fence = fence_for(self, root, ".passes")
-            self._course = learn_starts(self)
-            self._signatures = TrackSignatures(self.folder, self._course)
+            claimant = claimant_of(self.folder, partial(live_past, self))
+            self._claimant, self._fence = fence_for(self, claimant, root, PASSES)
             self._write(self._fence.open)
             self._write(self._prepare)
         except BaseException as error:
@@ -112,13 +101,10 @@ class RecordingLink(Link):
     def _prepare(self) -> None:
         root, inputs = self._fence.root, gets_of(self.run.components, self.component)
         self._refuse_renamed_components(inputs)
-        adopt(root, self.run_id)
-        note_start(root, self._course)
-        if self.rank == 0:
-            sign(root, self.folder)
-        if self.rewinds or (root / "history").exists():
-            take_back(root, inputs.values(), self.rewinds)
-        take_back_coverages(root, partial(is_disowned, folder=self.folder, course=self._course))
+        before_cuts = {
+            name: hold_input(self, self._claimant, self._fence, self._root, coupling)
+            for name, coupling in inputs.items()
+        }
         follow_edits(root, self.run, partial(end_of_frames, root))
         for name, coupling in inputs.items():
             share = self._shares[coupling.input.grid]
@@ -126,15 +112,20 @@ class RecordingLink(Link):
             if coupling.input.budget and self.rank == BUDGET_RANK:
                 files.append(Sent(root, coupling))
             if coupling.input.budget:
-                write = Received(root, coupling, self.rank).write
-                self._received[name] = partial(write, self.spec.ranks, Received.digest(share))
+                received = Received(root, coupling, self.rank)
+                received.before_cut = before_cuts[name]
+                self._received[name] = partial(
+                    received.write, self.spec.ranks, Received.digest(share)
+                )
             for part in coupling.parts.values() if isinstance(coupling, MergedCoupling) else ():
                 files.append(PartTrack.create(root, part, share))
             if counted := of_counted(coupling):
                 files.append(CountedTrack.create(root, counted, share))
             self._tracks[name] = track = Track.create(root, coupling, share)
-            self._writes[name] = [file.write for file in files]  # The track vouches for these.
-            self._writes[name].append(partial(self._signatures.write, track, coupling))
+            files.append(track)  # It comes last, since it vouches for the others.
+            for file in files:
+                file.before_cut = before_cuts[name]
+            self._writes[name] = [file.write for file in files]
             if self.rank == BUDGET_RANK:
                 self._writes[name].append(Windows(root, coupling).write)
 
@@ -153,7 +144,7 @@ class RecordingLink(Link):
         found, share = super()._coverage(input, coupling), self._shares[coupling.input.grid]
         since = self._began_at if self.spec.checkpoint_every else self.closed_at(input)
         root = self._fence.root
-        self._write(partial(record_coverage, root, coupling, share, found, since, self.folder))
+        self._write(partial(record_coverage, root, coupling, share, found, since))
         return found
 
     def get(

@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gridlink import Grid, RunHandle
-from gridlink.apps.archive.place import before_edits, content_hash, ends_are_open
+from gridlink.apps.archive.contents import before_edits, content_hash, ends_are_open
 from gridlink.apps.archive.series import Series
 from gridlink.apps.archive.zarr_series import ZarrSeries
 from gridlink.apps.choices import regular_grid

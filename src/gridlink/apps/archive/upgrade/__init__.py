@@ -1,0 +1,1 @@
+"""Converts the archives of earlier releases."""

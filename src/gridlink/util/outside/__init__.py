@@ -1,0 +1,1 @@
+"""Archives and recordings: which run folder wrote their files, and which may change them."""
