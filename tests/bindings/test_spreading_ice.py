@@ -1,6 +1,7 @@
 """Under `gridlink run`, a chain whose forcing comes to cover more cells goes on by itself."""
 
 import json
+import shutil
 import subprocess
 import sys
 
@@ -26,11 +27,12 @@ with gridlink.join("model", grid=grid, cells=grid.index[int(os.environ["GRIDLINK
 """
 
 
-def job(tmp_path, folder, files, reader, program="gridlink stand-in"):
+def job(tmp_path, folder, files, reader, program="gridlink stand-in", more=""):
     (file := tmp_path / "run.toml").write_text(f"""
         run = {{ start = "2030-01-01", end = "{4 * len(files)}d" }}
         [components.files]
         ranks = 2
+        {more}
         command = "{program} files {" ".join(map(str, files))}"
         outputs.out = {{ every = "1d", fields = ["x"] }}
         {reader}
@@ -169,9 +171,11 @@ def test_nobody_waits_for_a_stand_in_whose_command_ends_without_joining(tmp_path
     (tmp_path / "model.py").write_text(MODEL.replace('link.get("in", t)["x"].tolist()', "0"))
     rest = rest.replace('inputs.in = "files.out"', "")
     assert not job(tmp_path, "chain", paths[:1], rest).returncode
-    done = job(tmp_path, "chain", paths, rest, program="true")
-    assert (done.returncode, done.stdout.count("] read ")) == (1, 8), done.stderr
-    assert "files rank 0 gave the status 0, but had not joined" in done.stderr
+    shutil.copytree(tmp_path / "chain", tmp_path / "copy")
+    done = job(tmp_path, "chain", paths, rest, program="true", more="optional = true")
+    assert (done.returncode, done.stdout.count("] read ")) == (0, 8), done.stderr
+    done = job(tmp_path, "copy", paths, rest, program="true")
+    assert done.returncode == 1 and "gave the status 0, but had not joined" in done.stderr
 
 
 def test_a_model_that_stopped_past_its_checkpoint_has_the_new_cells_after_a_rewind(tmp_path):
@@ -196,6 +200,16 @@ runpy.run_module("gridlink", run_name="__main__")
 """
 
 
+SECOND_RANK_IS_LATE = """
+import os, time
+from gridlink import RunHandle
+run = RunHandle(os.environ["GRIDLINK_RUN"])
+while os.environ["GRIDLINK_RANK"] == "1" and run.carried_spec("files"):
+    if "does not mask them" in (run.path / "logs/files.0.log").read_text():
+        break
+    time.sleep(0.05)
+"""
+"""In the job that widens the mask, it starts only once the first rank has chosen the new one."""
 ROLE_IS_UNDONE = """
 from gridlink.apps import stand_in
 def declare(handle, component, real=stand_in._declare):
@@ -205,7 +219,9 @@ stand_in._declare = declare
 """As when the first rank's refused join comes between another's declaration and its exit."""
 
 
-@pytest.mark.parametrize("before", ["", ROLE_IS_UNDONE], ids=["usual", "role undone"])
+@pytest.mark.parametrize(
+    "before", ["", SECOND_RANK_IS_LATE, ROLE_IS_UNDONE], ids=["usual", "one late", "role undone"]
+)
 def test_a_mask_widens_for_records_that_its_sample_missed(tmp_path, before):
     values = np.ones((32, 2, 4))
     values[:, 0], values[5, 0, 0], values[6, 0, 3] = np.nan, 2, 3
