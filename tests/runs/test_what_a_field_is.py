@@ -157,15 +157,33 @@ def test_a_flux_for_each_unit_of_sea_balances_over_the_sea_fraction(story, keys)
     assert np.array(frame.budget("heat")) / ocean.area[0, 0] == pytest.approx([300, 300])
 
 
+THREE_WEIGHTS = {
+    "src_address": ("num_links", [1, 2]),
+    "dst_address": ("num_links", [1, 1]),
+    "remap_matrix": ("num_links num_wgts", [[0.5, 3, -3], [0.5, -3, 3]]),
+    "src_grid_dims": ("rank", [2, 1]),
+    "dst_grid_dims": ("rank", [1, 1]),
+}
+
+
+def test_a_map_that_was_made_for_gradients_is_refused_wherever_it_is_new(story, tmp_path):
+    path = gridfiles.write(tmp_path / "map.nc", THREE_WEIGHTS, remap_order=2)
+    remedy = 'method = "conservative2"'
+    new = story(text := run_file('fields = ["x"]', one=f'weights = "{path}"'), up=False)
+    assert remedy in cli("check", new.file).stderr
+    assert remedy in cli("up", new.file, "--dir", new.dir).stderr
+    assert not new.folder.manifest_file.exists()
+
+    run = story(run_file('fields = ["x"]', one=""))
+    with pytest.raises(gridlink.ConfigError, match=remedy):
+        run.guest("guest", {"in": {"from": "a.out", "weights": str(path)}}, grid=band(0, 2))
+    run.down()
+    run.file.write_text(text)
+    assert remedy in cli("up", run.file, "--dir", run.dir).stderr
+
+
 def test_a_map_with_three_weights_a_link_is_announced_as_first_order(story, tmp_path):
-    variables = {
-        "src_address": ("num_links", [1, 2]),
-        "dst_address": ("num_links", [1, 1]),
-        "remap_matrix": ("num_links num_wgts", [[0.5, 3, -3], [0.5, -3, 3]]),
-        "src_grid_dims": ("rank", [2, 1]),
-        "dst_grid_dims": ("rank", [1, 1]),
-    }
-    gridfiles.write(tmp_path / "map.nc", variables)
+    gridfiles.write(tmp_path / "map.nc", THREE_WEIGHTS)
     run = story(run_file('fields = ["x"]', one=f'weights = "{tmp_path}/map.nc"'))
     assert "used as first order" in cli("check", run.file).stdout
     a, b = run.link("a", grid=band(0, 1, 2)), run.link("b", grid={"one": band(0, 2)})

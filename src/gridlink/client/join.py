@@ -38,7 +38,7 @@ from gridlink.client.net.session import Session
 from gridlink.client.offline.initial_budgets import AllCells, cells_of_all_ranks
 from gridlink.client.old_grids import warn_of_old_grids
 from gridlink.client.putting.output import Output
-from gridlink.config.coupling import BetweenCoupling, Coupling, MergedCoupling, gets_of
+from gridlink.config.coupling import BetweenCoupling, Coupling, MergedCoupling, couplings, gets_of
 from gridlink.config.cuts import ending_at
 from gridlink.config.edits.earlier_fields import for_a_model
 from gridlink.config.edits.history import in_history
@@ -216,11 +216,14 @@ def attach(
     """
     from gridlink.client.joining.eastward_fields import refuse_eastward_vectors
     from gridlink.config.runfile import guest
+    from gridlink.plan.second_order_maps import refuse_maps_for_gradients
     from gridlink.plan.vectors_and_totals import why_no_shares
 
     folder = find_folder(run)
     manifest = folder.manifest()
     spec = guest(manifest.run, name, ranks, inputs, why_no_shares)
+    wanted = couplings({**manifest.run.components, name: spec}).values()
+    refuse_maps_for_gradients(each for each in wanted if each.consumer == name)
     if _role.get() == "viewer":
         spec = replace(spec, command="gridlink view")  # So that it holds back no wider mask.
     check_world(name, ranks)

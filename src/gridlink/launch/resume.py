@@ -7,6 +7,7 @@ import re
 from msgspec.structs import replace
 
 from gridlink.client.joining.mask_gate import lacks_notes, note_unknown
+from gridlink.config.coupling import couplings
 from gridlink.config.description import differences
 from gridlink.config.edits.effects import other_edits, with_settings
 from gridlink.config.inputs import refuse_unheeded
@@ -18,6 +19,7 @@ from gridlink.launch.edits.handover import (
     refuse_earlier_carryovers,
 )
 from gridlink.launch.upgrade.folder import convert
+from gridlink.plan.second_order_maps import refuse_maps_for_gradients
 from gridlink.util import module_cache_writer
 from gridlink.util.mounts import mounts_of
 from gridlink.wire.folder import RunFolder, RunManifest, scheduler_job
@@ -69,6 +71,7 @@ def resumed(run: RunSpec, folder: RunFolder, joins: bool = False) -> RunSpec:
     """
     if not folder.manifest_file.exists():
         refuse_unheeded(run.components, run.components if joins else {})
+        refuse_maps_for_gradients(() if joins else couplings(run.components).values())
         map_digests.record(run, folder)
         return run
     if folder.is_half_edited():

@@ -251,6 +251,15 @@ def unused(path: str | os.PathLike[str]) -> str:
         return _unused(file)
 
 
+def needs_gradients(path: str | os.PathLike[str]) -> bool:
+    """Whether it says that it was made for second order, as those of `cdo gencon2` do.
+
+    The three weights alone do not show that: SCRIP writes them into every conservative map.
+    """
+    with open_file(path) as file:
+        return bool(_unused(file)) and file.number(None, "remap_order", 1) == 2
+
+
 def has_negatives(path: str | os.PathLike[str]) -> bool:
     with open_file(path) as file:
         return _extremes(file)[0] < 0

@@ -22,12 +22,14 @@ def command(
     """Validate a run file or a namcouple and show how it was understood."""
     from gridlink.cli.commands import stand_in
     from gridlink.cli.stand_in_check import check_stand_ins
+    from gridlink.config.coupling import couplings
     from gridlink.config.description import describe
     from gridlink.config.inputs import refuse_unheeded
     from gridlink.errors import ConfigError
     from gridlink.oasis import description, namcouple
     from gridlink.oasis.supervised import MixedRunFile
     from gridlink.plan.file_check import check_files
+    from gridlink.plan.second_order_maps import refuse_maps_for_gradients
     from gridlink.wire.folder import RunFolder
 
     if namcouple.is_namcouple(run_file):
@@ -56,6 +58,7 @@ def command(
                 typer.echo(line)
         else:
             refuse_unheeded(run.components, {})
+            refuse_maps_for_gradients(couplings(run.components).values())
     except ConfigError as error:
         raise ConfigError(f"{run_file}: {error}") from None
     typer.echo(f"{run_file} is valid.")

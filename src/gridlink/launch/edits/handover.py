@@ -8,10 +8,12 @@ is such a draft too, which becomes a folder of its own.
 import logging
 import shutil
 from math import inf
+from os.path import basename
 
 from msgspec.structs import replace
 
 from gridlink.cluster.store.interface import StoreUnavailable
+from gridlink.config.coupling import couplings
 from gridlink.config.edits.effects import other_edits, refuse_at_sight
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, DataLost
@@ -24,6 +26,7 @@ from gridlink.launch.edits.next_start import check_start
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade.lone_seams import need_twins
 from gridlink.launch.ownership import require_own
+from gridlink.plan.second_order_maps import refuse_maps_for_gradients
 from gridlink.util.durable import sync_folder
 from gridlink.wire import widening
 from gridlink.wire.folder import WITH_CHANGEOVERS, RunFolder
@@ -90,7 +93,14 @@ def edit_of(run: RunSpec, folder: RunFolder, source: StoredRun, joins: Joins) ->
     joins = joins._replace(masks=joins.masks or remasked)
     refuse_at_sight(source.view.spec, run, joins.masks)
     earlier_states.require_room(folder, source.edits)
-    return Edit(run, source, joins, map_digests.rewritten(run, source.folder))
+    rewritten = map_digests.rewritten(run, source.folder)
+    kept = {(key, basename(each.input.weights)) for key, each in source.view.couplings.items()}
+    refuse_maps_for_gradients(
+        each
+        for key, each in couplings(run.components).items()
+        if key in rewritten or (key, basename(each.input.weights)) not in kept
+    )
+    return Edit(run, source, joins, rewritten)
 
 
 def hand_over(folder: RunFolder, source: StoredRun, edit: Edit) -> None:
