@@ -9,10 +9,11 @@ type Flaw: enum {
   trust_any_word, note_in_new_word, release_last_read, release_by_word,
   confirms_no_offer, returns_unnoted, withdraws_any_offer, join_forgets_offer,
   confirms_no_cursor, join_lacks_kept, seal_drops_calls, attach_drops_calls, grant_outlives_life,
-  passes_any_get };
+  passes_any_get, passes_next_time };
 
 const FLAW: none; READS: 3; LIVES: 2; FAILOVERS: 1; RETRIES: 1;
   SYNCED: false;   -- every cursor goes by the log
+  CHECKPOINTS: true;   -- only then may a life begin past next_time, from a restart file of its own
 
 type
   Count: 0..READS + 1;  Life: 1..LIVES;
@@ -291,6 +292,11 @@ ruleset start: enum {TRUSTS, KNOWS, REPEATS} do
         assert last <= got | e.caller != 2 | watched.owner != 1 | failovers < FAILOVERS
           "a first get may skip a read that the last life's word shows was not made";
         r.next := start = TRUSTS ? told : (start = KNOWS ? most(stopped_at, asked) : most(before(returned), asked));
+        if !CHECKPOINTS then
+          if FLAW != passes_next_time then last := told; end;
+          assert last <= returned "a first get may skip a read that never returned";
+          if r.next > last then r.next := last; end;
+        end;
         r.phase := ATTACHED; r.started := true; r.tells := told; started := e.caller;
       end;
     end;

@@ -1,6 +1,6 @@
 # A first get could skip the get that was under way
 
-`reads31/under-way`. Still open where no broker saw how the get ended.
+`reads31/under-way`. Ended for readers without checkpoints by [a later rule](../a-first-get-begins-at-next-time.md).
 
 **Found by** the developer (a model) of the fix of `K11`, by reading. It is shown in the simulator only.
 
@@ -13,7 +13,7 @@
 (`Cursor.offered`, which marks repeats): near withdraws a read that the rank's closed word does not show. `protocol/get.m` was changed first.
 It finds the skip without the rule, and with it refuses no life that knows where it stopped.
 
-**What is open.** If the rank's machine is lost with it, or has no broker, nobody sees its word. Far then knows only that the get began.
+**What was left.** If the rank's machine is lost with it, or has no broker, nobody sees its word. Far then knows only that the get began.
 
 | Ways, not built | Why not |
 | --- | --- |
@@ -25,4 +25,4 @@ The last message of a get always precedes its return, so some doubt must remain.
 
 **Cost.** None.
 
-**Test.** `tests/simulator/test_gets_under_way.py`, seen to fail without the fix. `tests/known_issues/test_gets_on_lost_machines.py` shows what is open.
+**Test.** `tests/simulator/test_gets_under_way.py`, seen to fail without the fix.

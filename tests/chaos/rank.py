@@ -123,8 +123,9 @@ class Rank:
             forgetful = component.guest or self._chance.random() < 0.3
             forgetful = forgetful or (component.land and self._workload.layout)
             for name in component.inputs:
-                if forgetful or name not in progress.now.reads:
-                    call.next[name] = progress.now.reads[name] = link.next_time(name) // STEP
+                told = link.next_time(name) // STEP
+                if forgetful or progress.now.reads.get(name, told + 1) > told:
+                    call.next[name] = progress.now.reads[name] = told
                 first[name] = progress.now.reads[name]
         progress.now.joined = True
         progress.write()

@@ -81,6 +81,7 @@ class Ambush:
         expected = np.mean([self.values(put, self.saved[put]) for put in window], axis=0)
         np.testing.assert_allclose(frame["x"].data, expected, rtol=1e-13)
         self.unread[name] = t + (_WINDOW if name == "mean" else 10)
+        return frame
 
     def catch_up(self, *names):
         for name in names or READERS:
@@ -105,6 +106,14 @@ class Ambush:
         self.crash(*HOMES)
         self.run.up()
         self.join(*HOMES)
+        self.repeat_doubtful_reads(*READERS)
+
+    def repeat_doubtful_reads(self, *names):
+        """A new life begins at `next_time`, which may be its last life's last read."""
+        for name in names:
+            unread, first = self.unread[name], self.links[name].next_time("ocean")
+            if first < unread:
+                assert self.read(name, first).repeated and self.unread[name] == unread
 
     def wake(self, broker):
         with suppress(KeyError):  # It may have left, on hearing that it was replaced.

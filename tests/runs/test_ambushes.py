@@ -115,8 +115,8 @@ def test_a_consumer_that_dies_with_a_holder_skips_no_read_and_loses_none(story, 
         link, unread = it.links[name], it.unread[name]
         assert link.next_time("ocean") in (unread - 10, unread)
         with pytest.raises(gridlink.UsageError, match="skip"):
-            link.get("ocean", unread + 20)
-        it.read(name, unread - 10 * victim)
+            link.get("ocean", link.next_time("ocean") + 10)
+        it.read(name, min(unread - 10 * victim, link.next_time("ocean")))
         it.settle()
 
 

@@ -226,7 +226,7 @@ def test_closed_at_is_where_a_reader_between_puts_closed_and_not_where_it_crashe
     assert (log.closed_at("sea"), log.next_time("sea")) == (12, 16)
 
 
-def test_a_killed_reader_between_puts_may_go_on_after_its_last_get_but_no_later(story):
+def test_a_killed_reader_between_puts_goes_on_at_next_time_and_no_later(story):
     run = story(LOGGED)
     run.link("ocean").put("out", 0, {"x": values(0)})
 
@@ -239,8 +239,10 @@ def test_a_killed_reader_between_puts_may_go_on_after_its_last_get_but_no_later(
 
     run.spawn(dies).result()
     log = run.link("log")
+    assert (first := log.next_time("sea")) in (12, 14)
     with pytest.raises(gridlink.UsageError, match="would skip the read"):
-        log.get("sea", 16)
+        log.get("sea", first + 2)
+    assert first == 14 or log.get("sea", 12).repeated
     check(log.get("sea", 14), 0)
 
 

@@ -1,11 +1,9 @@
 """A power cut sets cursors back. They are then guessed, but never past what had been put."""
 
-from contextlib import suppress
-
 import pytest
 
 import gridlink
-from tests.harness import wait_until
+from tests.harness import PATIENCE, wait_until
 from tests.runs.mishaps import cut_power
 from tests.runs.stories import Pending, exchange, model, pair, put, read
 from tests.runs.test_digest_comes_first import assert_refused_until_excused
@@ -21,10 +19,13 @@ def test_an_input_that_is_not_read_holds_its_producer(story, call):
     for t in range(0, 300, 10) if call == "get" else ():
         put(ice, t), read(air, t, input="ice")
     cut_power(run, [ocean, ice, air])
-    ocean, _, air = run.up().link("ocean", broker="b1"), run.link("ice"), run.link("air")
-    with suppress(gridlink.Timeout):
-        put(air, *range(0, 300, 10)) if call == "put" else air.get("ice", 300, timeout=1)
-    Pending(put, ocean, *range(0, 100, 10)).result()
+    ocean, ice, air = run.up().link("ocean", broker="b1"), run.link("ice"), run.link("air")
+    if call == "put":
+        put(air, *range(0, 300, 10))
+    for t in range(air.next_time("ice"), 300, 10) if call == "get" else ():
+        put(ice, t), read(air, t, input="ice")
+    replay = Pending(put, ocean, *range(0, 100, 10))
+    read(air, *range(air.next_time("ocean"), 60, 10)), replay.result()
     held = Pending(put, ocean, 100)
     wait_until(lambda: held.done() or any(c.kind == "behind" for c in run.status().causes))
     assert not held.done()
@@ -50,7 +51,10 @@ def test_a_second_power_cut_does_not_lower_the_bound_below_what_the_first_took(s
     cut_power(run, [ocean])
     ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b2")
     replay = Pending(put, ocean, *range(0, 210, 10))
-    read(air, 200), read(air, 200, input="also"), replay.result()
+    for t in range(air.next_time("ocean"), 210, 10):
+        for input in "ocean", "also":
+            assert air.get(input, t, timeout=PATIENCE).repeated or t == 200
+    replay.result()
 
 
 def test_a_rank_that_only_puts_holds_its_producer_even_if_no_digests_are_left(story):

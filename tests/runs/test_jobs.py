@@ -133,7 +133,7 @@ def test_a_rank_of_the_last_job_cannot_write_into_the_next(story):
     assert run.link("ocean").next_time("out") == 10
 
 
-def test_after_a_power_cut_a_first_get_may_be_ahead_of_what_was_recovered(story):
+def test_after_a_power_cut_a_first_get_begins_with_what_was_recovered(story):
     run = story(table("timeouts", lost=5) + pair(ocean={"checkpoint_every": 40}))
     ocean, air = run.link("ocean"), run.link("air")
     exchange(ocean, air, 0, 10, 20, 30)
@@ -144,7 +144,9 @@ def test_after_a_power_cut_a_first_get_may_be_ahead_of_what_was_recovered(story)
     assert ocean.restart_time == 40
     with blames(gridlink.DataLost, "ocean"):
         put(ocean, 120)
-    waiting = Pending(read, air, 120, 130).still_waits()
+    with pytest.raises(gridlink.UsageError, match="would skip the read"):
+        air.get("ocean", 120)
+    waiting = Pending(read, air, *range(air.next_time("ocean"), 140, 10)).still_waits()
     put(ocean, *range(40, 140, 10))
     waiting.result()
 

@@ -41,13 +41,17 @@ def test_a_merge_that_is_lost_between_its_parts_skips_no_read(story, delivery):
         check(air.get("all", t), t)
 
 
+@pytest.mark.parametrize("own_files", [True, False])
 @pytest.mark.parametrize("behind", [1, 2])
-def test_two_models_that_are_lost_after_their_gets_go_on_with_their_puts(story, behind):
-    use = {"lag": 10, "max_behind": behind}
-    text = model("ocean", puts=True, reads={"air": use})
-    run = story(text + model("air", puts=True, reads={"ocean": use}), brokers=4)
+def test_two_models_that_are_lost_after_their_gets_go_on(story, behind, own_files):
+    """With restart files they go on with their puts. Without, they first repeat a read in doubt."""
+    use, keys = {"lag": 10, "max_behind": behind}, {"checkpoint_every": 1000} if own_files else {}
+    text = model("ocean", puts=True, reads={"air": use}, **keys)
+    run = story(text + model("air", puts=True, reads={"ocean": use}, **keys), brokers=4)
 
     def steps(name, link, times):
+        for t in () if own_files else range(link.next_time(name), times[0], 10):
+            assert (t, link.get(name, t).repeated) == (times[0] - 10, True)
         for t in times:
             if t and behind == 1:
                 check(link.get(name, t), t - 10)

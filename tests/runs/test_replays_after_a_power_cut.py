@@ -107,7 +107,7 @@ def test_so_they_are_if_the_shard_had_left_its_ranks_broker(begun, emptied):
         put_other_values(ocean, 50)
 
 
-def test_a_model_may_resume_its_inputs_at_different_times(story):
+def test_a_model_resumes_each_of_its_inputs_at_next_time(story):
     reads = {"slow": {"source": "ocean", "every": 150}, "ocean": {}, "also": {"source": "ocean"}}
     run = story(model("ocean", puts=True) + model("air", reads=reads), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
@@ -116,7 +116,10 @@ def test_a_model_may_resume_its_inputs_at_different_times(story):
     ocean, air = cut_the_power(run, 190), run.link("air", broker="b2")
     assert ocean.next_time("out") == 0
     replay = Pending(put, ocean, *range(0, 210, 10))
-    read(air, 0, 150, input="slow"), read(air, 200), read(air, 200, input="also")
+    first = {name: air.next_time(name) for name in reads}
+    for t in range(0, 210, 10):
+        for name in (name for name in reads if t >= first[name] and air.due(name, t)):
+            read(air, t, input=name)
     replay.result()
 
 

@@ -1,4 +1,4 @@
-"""After a power cut, a rank may go on from where it stopped, and from nowhere later."""
+"""After a power cut, a first get skips no read, and the reads that come again are marked."""
 
 import shutil
 
@@ -6,8 +6,9 @@ import pytest
 
 import gridlink
 from gridlink.client import admin
+from tests.harness import PATIENCE
 from tests.runs.mishaps import cut_power
-from tests.runs.stories import INDEX, Pending, exchange, model, pair, put, read, table
+from tests.runs.stories import INDEX, Pending, check, exchange, model, pair, put, read, table
 from tests.runs.test_digest_comes_first import EVERY_BROKER, begin, mend, spoil  # noqa: F401
 from tests.runs.test_edits import edit
 
@@ -16,6 +17,17 @@ def assert_refused(air, *times):
     for t in times:
         with pytest.raises(gridlink.UsageError, match="would skip the read"):
             air.get("ocean", t)
+
+
+def go_on(air, unread, every=10, cells=INDEX):
+    """No first get may pass `next_time`. From there, the reads before `unread` come with marks."""
+    first = air.next_time("ocean")
+    assert first <= unread
+    assert_refused(air, first + every, unread + every)
+    for t in range(first, unread + every, every):
+        frame = air.get("ocean", t, timeout=PATIENCE)
+        assert frame.repeated or t == unread
+        check(frame, t - t % 10, cells)
 
 
 def join(run):
@@ -37,7 +49,7 @@ def test_a_first_get_cannot_skip_a_read_that_was_never_made(story, durability, m
         cut_power(run, [ocean, air])
         ocean, air = join(run.up())
         assert_refused(air, 70, unread + every)
-    air.get("ocean", unread)
+    go_on(air, unread, every)
 
 
 def test_a_mark_gives_a_later_life_no_leave_to_skip(story):
@@ -74,7 +86,7 @@ def test_a_rewind_does_not_take_the_reads_before_its_cut_for_made(story):
 
 
 @pytest.mark.parametrize("lost", [0, 1], ids=["near", "far"])
-def test_either_holder_s_disk_knows_where_a_reader_stopped(story, lost):
+def test_a_reader_loses_no_read_and_no_mark_with_either_holder_s_disk(story, lost):
     run = story(pair({"checkpoint_every": 80}, max_behind=9), brokers=4)
     ocean, air = join(run)
     put(ocean, *range(0, 80, 10)), ocean.checkpoint(80), read(air, 0, 10, 20, 30)
@@ -82,16 +94,16 @@ def test_either_holder_s_disk_knows_where_a_reader_stopped(story, lost):
     cut_power(run, [ocean, air])
     shutil.rmtree(folders[lost])
     _, air = join(run.up())
-    assert_refused(air, 50), read(air, 40)
+    go_on(air, 40)
 
 
-def test_a_get_waits_for_a_disk_that_is_a_little_slow(begin):  # noqa: F811
+def test_nor_with_disks_that_are_a_little_slow(begin):  # noqa: F811
     run, ocean, air = begin()
     put(ocean, 30, 40, 50), ocean.checkpoint(60)
     spoil(run, "slow", *EVERY_BROKER)
     read(air, 30, 40)
     cut_power(run, [ocean, air]), mend(run)
-    read(join(run.up())[1], 50)
+    go_on(join(run.up())[1], 50)
 
 
 @pytest.mark.parametrize("fault", ["stuck", "full", "broken"])
@@ -118,17 +130,17 @@ def test_an_edit_lets_no_rank_skip_what_only_another_has_read(story):
     add_a_component(run, [ocean, fast, slow]).link("ocean", broker="b1")
     run.link("air", 0, cells=INDEX[0], broker="b2")
     assert_refused(slow := run.link("air", 1, cells=INDEX[1], broker="b2"), 30)
-    read(slow, 10, cells=INDEX[1])
+    go_on(slow, 10, cells=INDEX[1])
 
 
-def test_an_edit_keeps_where_a_reader_between_puts_stopped(story):
+def test_an_edit_lets_a_reader_between_puts_skip_nothing(story):
     run = story(pair({"checkpoint_every": 80}, max_behind=9, every=5, between="hold"), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b1")
     put(ocean, *range(0, 80, 10)), ocean.checkpoint(80)
     for t in range(0, 50, 5):
         air.get("ocean", t)
     _, air = join(add_a_component(run, [ocean, air]))
-    assert_refused(air, 55), air.get("ocean", 50)
+    go_on(air, 50, every=5)
 
 
 def test_nor_may_a_synced_reader_that_was_killed_skip_one_after_down(story):

@@ -83,6 +83,8 @@ class Scenario:
     """Whether a restarted rank may put other values than before."""
     resumes: tuple[str, ...] = ("told", "last", "next")
     """Where a new life may begin reading: at `next_time`, or at its last read, or after that."""
+    own_records: bool = False
+    """Whether a rank with checkpoints may do that too, as from a later restart file of its own."""
     waits: tuple[bool, ...] = (True, False)
     """Whether a put waits."""
     awaits_checkpoints: bool = True

@@ -199,17 +199,10 @@ def a_failover_forgets_the_note(real, cursor):
 
 
 @around(ReadCursor, "__init__")
-def _tell_with_notes(real, *arguments):
+def a_new_life_s_word_vouches_for_old_reads(real, *arguments):
     tell = ReadCursor.tell
     with patch.object(ReadCursor, "tell", lambda cursor, unread: tell(cursor, unread, True)):
         real(*arguments)
-
-
-def a_new_life_s_word_vouches_for_old_reads(monkeypatch):
-    """The trace of the lost get would let the next life begin past it too."""
-    _tell_with_notes(monkeypatch)
-    monkeypatch.setattr(Cursor, "trace", lambda *_: None)
-    monkeypatch.setattr(FarHolder, "_traces_gets", lambda *_: False)
 
 
 @around(Input, "_from_source")

@@ -1,4 +1,4 @@
-"""A new life may begin past a read only if an earlier life may have got it."""
+"""A new life may not begin past a read that an earlier life may not have made."""
 
 import pytest
 
@@ -61,3 +61,27 @@ def test_nor_one_that_a_rank_had_not_asked_for_when_its_machine_was_lost(durabil
         assert result(air.get(3, 4)) == [3, 4]
 
     play(script, durability, "auto", **{"checkpoint_every": 3} if checkpoints else {})
+
+
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+@pytest.mark.parametrize("delivery", ["auto", "direct"])
+def test_nor_the_read_that_it_waited_for_when_its_machine_was_lost(durability, delivery):
+    """Its holders cannot tell whether that get returned, so the read is marked."""
+
+    def script(world):
+        ocean, air = joined(world, OCEAN), joined(world, AIR)
+        result(ocean.put(0)), result(air.get(0))
+        waiting = air.get(1)
+        sleep(2)
+        assert not waiting.done()
+        world.brokers["b2"].kill(), air.kill()
+        sleep(5)
+        air = joined(world, AIR)
+        result(ocean.put(1, 2))
+        assert result(air.begin(lambda link: link.next_time("in"))) == 1
+        with pytest.raises(UsageError, match=r"would skip the read at t=1.*link.next_time"):
+            result(air.get(2))
+        assert result(air.begin(lambda link: link.get("in", 1).repeated))
+        assert result(air.get(2)) == [2]
+
+    play(script, durability, delivery)

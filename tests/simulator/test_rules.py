@@ -103,7 +103,12 @@ def both_holders_are_replaced_in_mid_window_and_the_steps_are_replayed(world):
     world.finish()
 
 
-@case(one_way(resumes=("next",), air={"produces": False}), mutations.asking_is_not_recorded, "skip")
+def _from_its_own_file(**air):
+    """Only a rank with checkpoints may begin past a read that is in doubt."""
+    return one_way(resumes=("next",), own_records=True, air={"checkpoint_every": 100, **air})
+
+
+@case(_from_its_own_file(produces=False), mutations.asking_is_not_recorded, "skip")
 def consumer_dies_between_its_get_and_its_report(world):
     world.start()
     air = after(world, AIR, "get", 2)
@@ -114,7 +119,7 @@ def consumer_dies_between_its_get_and_its_report(world):
     world.finish()
 
 
-@case(one_way(resumes=("next",)), mutations.asking_is_not_recorded, "skip")
+@case(_from_its_own_file(), mutations.asking_is_not_recorded, "skip")
 def consumer_dies_with_its_broker_after_a_get_that_its_put_had_asked_for(world):
     world.start()
     with holding(world, m.Noted, lambda _, noted: noted.time == 3):

@@ -461,10 +461,11 @@ def a_put_by_the_log_is_sent_again_after_later_puts_have_taken_slots(world):
     world.finish()
 
 
-_KNOWING = one_way(resumes=("next",), timeouts=(None,))
-
-
-_KNOWING_SYNCED = one_way(resumes=("next",), timeouts=(None,), run=_ON_DISK)
+_OWN_FILES = {"resumes": ("next",), "own_records": True, "timeouts": (None,)}
+_RARELY = {"checkpoint_every": 100}
+"""Only a rank with checkpoints may begin past a read that is in doubt."""
+_KNOWING = one_way(air=_RARELY, **_OWN_FILES)
+_KNOWING_SYNCED = one_way(air=_RARELY, run=_ON_DISK, **_OWN_FILES)
 
 
 @case(_KNOWING_SYNCED, without.a_new_life_s_word_vouches_for_old_reads, "would skip")
@@ -480,8 +481,11 @@ def a_note_is_lost_with_its_broker_and_the_next_life_dies_before_it_reads(world)
     world.finish()
 
 
-def test_in_memory_that_lost_note_skips_no_read_either():
-    scenario = one_way(resumes=("next",), timeouts=(None,))
+@pytest.mark.parametrize(
+    ("air", "run"), [(_RARELY, {}), ({}, {}), ({}, _ON_DISK)], ids=["own file", "memory", "disk"]
+)
+def test_that_lost_note_skips_no_read_in_other_runs_either(air, run):
+    scenario = one_way(air=air, run=run, **_OWN_FILES)
     World(scenario, 0).play(a_note_is_lost_with_its_broker_and_the_next_life_dies_before_it_reads)
 
 
@@ -504,10 +508,10 @@ def a_rank_attaches_anew_while_it_waits_for_a_packet_and_dies_after_that_get(wor
     world.finish()
 
 
-def _waiting_for_each_other():
+def _waiting_for_each_other(checkpoint_every=100):
     """They restart from their own files, since a checkpoint would tell the holders of the reads."""
-    read = {"lag": 1, "max_behind": 2}
-    return one_way(ocean={"source": "air", **read}, air=read, timeouts=(None,), resumes=("next",))
+    read = {"lag": 1, "max_behind": 2, "checkpoint_every": checkpoint_every}
+    return one_way(ocean={"source": "air", **read}, air=read, **_OWN_FILES)
 
 
 @case(_waiting_for_each_other(), without.a_held_put_vouches_for_nothing, "Deadlock")
@@ -525,6 +529,11 @@ def two_models_lose_their_notes_and_restart_with_puts_that_need_them(world):
         sleep(2)
     sleep(1)
     world.finish()
+
+
+def test_without_checkpoints_those_models_make_their_last_reads_again():
+    script = two_models_lose_their_notes_and_restart_with_puts_that_need_them
+    World(_waiting_for_each_other(checkpoint_every=0), 0).play(script)
 
 
 _FEW_SLOTS = one_way(air=_reader(max_behind=10), steps=40, as_if_large=True)

@@ -93,7 +93,9 @@ class RankPosition(Struct):
     finished_early: dict[str, Time] = {}
     """By input: every rank has closed after making the gets between puts before this."""
     traced: dict[str, tuple[Time, int]] = {}
-    """By input: the least `Cursor.traced` and `traced_early` of its ranks."""
+    """By input: the least `Cursor.traced` of its ranks, and a number that nothing reads."""
+    withheld: dict[str, Time] = {}
+    """By output: the first saved put that some rank's shard was withholding."""
 
 
 class RankCarryover(Struct):

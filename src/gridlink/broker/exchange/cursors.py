@@ -2,8 +2,8 @@
 
 A get notes its read in the rank's segment once far has confirmed it, and tells far so without
 waiting. So credit follows the note, and release spares the read that was noted. A synced shard's
-release follows only the log. If the note is lost with its machine, a new life may begin on either
-side of that one read.
+release follows only the log. If the note is lost with its machine, a new life makes that one read
+again. One with checkpoints may also begin just after it.
 
 A note precedes the get's return. Only its *receipt*, in a second word, shows that. Without
 one, the read is offered again, and marked as repeated unless it is known not to have returned.
@@ -238,9 +238,9 @@ class CursorReporter:
     def unread(self) -> dict[int, int]:
         """For each rank, the first read for which its producers wait.
 
-        A cursor that a power cut set back moves only with the input's next get. Until then it is
-        taken to be where the rank's other calls are, or a put held for it could starve them. But
-        it is no further on than the rank may begin, and no read was made whose puts were not.
+        A cursor that a power cut set back moves only with the input's next get. Until then, a rank
+        with checkpoints is taken to be where its other calls are, or a put held for it could starve
+        them. But it is no further on than it may begin, and no read was made whose puts were not.
 
         After a rewind, a reader between puts takes again the reads that it held at the cut. Its
         producers do not wait for that, or they would have less room than they had then.
@@ -253,14 +253,15 @@ class CursorReporter:
             if rank in self.watched:
                 made = self.watched[rank].segment.noted(word) > known
             else:
-                made = known < cursor.last_start() < m.ANY and self._is_held_past(rank, known)
+                may_pass = bool(coupling.checkpoint_every) and known < cursor.last_start() < m.ANY
+                made = may_pass and self._is_held_past(rank, known)
             if made:
                 known += cursor.every  # No more, or credit would outrun the cursor and its release.
             # The get may yet be interrupted. But a successor goes on past a frozen life's.
             present = self._heard.get(rank) == member.life
             if (returning := (self._unreturned if present else self._died_in)(rank)) is not None:
                 known, self.final, self.some_returning = min(known, returning), False, True
-            if cursor.reach == m.ANY and member.time is not None:
+            if coupling.checkpoint_every and cursor.reach == m.ANY and member.time is not None:
                 most = min(max(cursor.known_start(), self._restart()), self._first_unmade(rank))
                 known = max(known, min(coupling.round_up(member.time), most))
             if (gets := self._between) and cursor.early > gets.first:

@@ -1,9 +1,8 @@
 """The far holder lets no get return until a power cut would leave a trace that it had begun.
 
-After the cut, a rank may begin past a read only if a disk has that trace. So no read is skipped,
-whatever becomes of the disks. The wait is for the rank that goes on from its own record, which
-would be refused without it. Both disks should have it, so that either may be lost. One that is slow
-or fails is done without, since saved steps must stay readable.
+After the cut, the trace marks that read as `repeated`. That matters where no producer's digests can
+tell, as for a rank without sources. Both disks should have it, so that either may be lost. One that
+is slow or fails is done without, since saved steps must stay readable.
 """
 
 from collections import deque
@@ -38,14 +37,11 @@ class GetGate:
         self._waiting: deque[tuple[int, float, Callable[[], object]]] = deque()
         self._sender, self._overdue = epoch.timer(self._send), epoch.timer(self._let_go)
 
-    def enter(
-        self, session: RankSession, call: m.ConfirmLife | m.ReadDone, then: Callable[[], object]
-    ) -> None:
+    def enter(self, session: RankSession, call: m.ConfirmLife, then: Callable[[], object]) -> None:
         """Calls back in order."""
-        name = gets_name(session.component, session.rank, call.input, isinstance(call, m.ReadDone))
-        time = call.unread if isinstance(call, m.ReadDone) else call.time
+        name = gets_name(session.component, session.rank, call.input)
         for disk in self._disks:
-            disk.unsent[name] = max(time, disk.unsent.get(name, time))
+            disk.unsent[name] = max(call.time, disk.unsent.get(name, call.time))
         self._number += 1
         self._waiting.append((self._number, self._epoch.env.now(), then))
         self._sender.set()

@@ -42,7 +42,6 @@ class Carryover:
         for name in member.cursors.keys() & position.early.keys():
             member.cursors[name].early = position.early[name]
         for name in member.cursors.keys() & position.cursors.keys():
-            traced, traced_early = position.traced.get(name, (0, -1))
             member.cursors[name] = Cursor(
                 member.cursors[name].every,
                 *position.cursors[name],
@@ -51,12 +50,12 @@ class Carryover:
                 finished_early=position.finished_early.get(name, 0),
                 begun=NONE_BEGUN,
                 offered=position.offered.get(name, 0),
-                traced=traced,
-                traced_early=traced_early,
+                traced=position.traced.get(name, (0, -1))[0],
             )
         for name, stream in member.streams.items():
             if kept := self._carried.streams.get(name):
                 stream.next, stream.digests = kept.next, bytearray(kept.digests)
+                stream.withheld_from = position.withheld.get(name, stream.withheld_from)
                 for key in stream.feeds:
                     fresh = carryover.KeptFeed(couplings[key].first_from(stream.next))
                     stream.feeds[key] = retention(kept.feeds.get(key, fresh), self._keep)

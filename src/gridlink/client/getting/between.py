@@ -20,7 +20,6 @@ from gridlink.client.net.session import Session
 from gridlink.config.bearings import bearings_as_got
 from gridlink.config.coupling import BetweenCoupling
 from gridlink.config.times.between import Line
-from gridlink.errors import UsageError
 from gridlink.grids.arrays import Floats
 from gridlink.regrid.float_mode import in_standard_mode
 from gridlink.upgrade.directions import earlier_line
@@ -76,9 +75,8 @@ class ModelCursor(ReadCursor):
         if self.next is None and reached != m.ANY:
             unread = self.next_time()
             in_doubt = self._served.may_be_past_early and unread == self.early
-            traced = self.coupling.round_up(self._served.traced_early + 1)
-            if time > max(unread + self._every * in_doubt, traced):
-                raise UsageError(f"it would skip the read at t={unread}, which is not made yet.")
+            if time > unread + self._every * in_doubt:
+                raise self.would_skip(unread)
         self.tell_receipt()
 
     def begin_at(self, time: int) -> None:

@@ -25,6 +25,9 @@ class ReadCursor:
 
         kept <= unread <= reach
 
+    Without checkpoints, `reach` is `unread`: a read that is in doubt is made again. A model with
+    checkpoints may have a restart file from just after that read.
+
     A get may return without an answer from near only if near has `next`, by the log or a note.
     """
 
@@ -45,8 +48,7 @@ class ReadCursor:
         self._kept, self._unread, self._reach = joined.inputs.get(name, (first, first, first))
         self.early = joined.early.get(name, 0)
         """Earlier lives have made the `initial` file's reads before this."""
-        self.may_be_past_early = name in joined.begun
-        self.traced_early = joined.traced_early.get(name, -1)
+        self.may_be_past_early = name in joined.begun and bool(coupling.checkpoint_every)
         made = self._unread if self._unread > first else self.early
         self.offered = max(made, joined.offered.get(name, 0))
         """Earlier lives may have got the reads before this."""
@@ -78,16 +80,16 @@ class ReadCursor:
         if self._kept == self._unread < self._reach:  # The last life may have died in that get.
             self._taken_back = self._unread
             self._tell_taken_back(sure=self.offered <= self._unread)
-        if joined.offered.get(name, -1) >= self._unread:  # Older files have no offers.
+        if coupling.input.read_every:  # `ModelCursor` says which of the model's gets may come.
+            return
+        if not coupling.checkpoint_every:
+            self._reach = self._unread
+        elif joined.offered.get(name, -1) >= self._unread:  # Older files have no offers.
             self._reach = min(self._reach, self._first_never_got())
 
     def _first_never_got(self) -> int:
         """The holders' `reach` is past a read that was asked for, even if it never came."""
-        coupling = self.coupling
-        if coupling.input.read_every:  # `ModelCursor` says which of the model's gets may come.
-            return m.ANY
-        shown = coupling.unread_at(self._session.restart_time) if coupling.checkpoint_every else 0
-        return max(self.offered, shown)
+        return max(self.offered, self.coupling.unread_at(self._session.restart_time))
 
     @property
     def made_before(self) -> int:

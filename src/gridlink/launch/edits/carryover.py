@@ -162,6 +162,9 @@ def _standing(
         any(member.recovered for member in members),
         history=view.run.history,
     )
+    for name, stream in (each for member in members for each in member.streams.items()):
+        if stream.withheld_from < min(stream.next, standing.withheld.get(name, stream.next)):
+            standing.withheld[name] = stream.withheld_from
     for key in level.positions.keys() - retiming.origins.keys():
         if (name := key.removeprefix(prefix)) != key:
             slowest = ranks.keys() - level.ahead.get(key, set())
@@ -172,7 +175,7 @@ def _standing(
             standing.finished_early[name] = min(each.finished_early for each in cursors)
             standing.offered[name] = max(each.offered for each in cursors)
             traced = min(min(each.traced, each.offered) for each in cursors)
-            standing.traced[name] = traced, min(each.traced_early for each in cursors)
+            standing.traced[name] = traced, -1
     for key, resume in retiming.resumes.items():
         if key.startswith(prefix):
             standing.early[name := key.removeprefix(prefix)] = resume
