@@ -5,6 +5,7 @@ from typing import NamedTuple
 TWO_VERSIONS, LOST, STUCK, MISLED = "two versions", "is lost", "deadlock", "next_time"
 ZOMBIE, RELEASED, REFUSED = "earlier life", "is kept", "is refused"
 OVERWRITTEN, TORN, OLD_DISK = "other bytes", "another read's bytes", "old disk"
+MIXED, SKIPPED = "mixes two attempts", "never returned"
 
 
 class Case(NamedTuple):
@@ -29,6 +30,7 @@ CASES = [
     Case("put", "three_lives", "STEPS=3 LIVES=3 RETRIES=1"),
     Case("get", "get", "READS=3 LIVES=2 FAILOVERS=2 RETRIES=1"),
     Case("get", "get_three_lives", "READS=2 LIVES=3 FAILOVERS=1 RETRIES=0"),
+    Case("get", "get_no_checkpoints", "READS=3 LIVES=2 FAILOVERS=1 RETRIES=1 CHECKPOINTS=false"),
     Case("get", "get_synced", "READS=3 LIVES=2 FAILOVERS=1 RETRIES=1 SYNCED=true"),
     Case("credit", "credit", "STEPS=6 MAX_BEHIND=1"),
     Case("credit", "credit_further_behind", "STEPS=8 MAX_BEHIND=3"),
@@ -168,6 +170,7 @@ CASES = [
     # Rule 12
     flaw("get", "no_advance", REFUSED, "SYNCED=true"),
     flaw("get", "passes_any_get", "may skip a read"),
+    flaw("get", "passes_next_time", SKIPPED, "CHECKPOINTS=false"),
     flaw("get", "trust_any_word", REFUSED, "READS=2 LIVES=3 RETRIES=0 SYNCED=true"),
     flaw("get", "note_in_new_word", REFUSED),
     flaw("take_back", "no_receipt", "max_behind"),
@@ -188,12 +191,13 @@ CASES = [
     flaw("get", "returns_unnoted", "without its mark", "READS=2 LIVES=3 RETRIES=0"),
     flaw("get", "withdraws_any_offer", "without its mark", "READS=2 LIVES=3 RETRIES=0"),
     Case("begun", "begun", "BAD_DISKS=2"),
-    flaw("begun", "any_start", "never begun"),
-    flaw("begun", "start_by_puts", "never begun"),
-    flaw("begun", "start_by_marks", "never begun"),
-    flaw("begun", "one_more", "never begun"),
-    flaw("begun", "answer_unwritten", REFUSED),
-    flaw("begun", "new_file_lacks_gets", REFUSED),
+    Case("begun", "begun_sourceless", "SOURCELESS=true"),
+    flaw("begun", "start_by_traces", SKIPPED),
+    flaw("begun", "start_by_puts", SKIPPED),
+    flaw("begun", "start_by_marks", SKIPPED),
+    flaw("begun", "one_more", SKIPPED),
+    flaw("begun", "answer_unwritten", "without its mark", "SOURCELESS=true"),
+    flaw("begun", "new_file_lacks_gets", "without its mark", "SOURCELESS=true"),
     flaw("begun", "marks_by_gets", "without its mark"),
     # Rule 13
     flaw("slots", "reuse_on_return", OVERWRITTEN),
@@ -324,4 +328,29 @@ CASES = [
     flaw("backlog", "settle_unwritten", "two disks"),
     flaw("backlog", "down_counts_partial", "two disks"),
     flaw("backlog", "trust_partial_disk", LOST),
+    # Rules 30 to 32: restarts.
+    Case("edge", "edge_of_a_mean", "MEAN=true ATTEMPTS=2 LAUNCHES=1"),
+    Case("edge", "edge_twice", "STEPS=1"),
+    Case("edge", "edge_rank_alone", "ALONE=true ATTEMPTS=2 STEPS=1"),
+    Case("edge", "edge_power_cut", "POWER_CUTS=true STEPS=1 ATTEMPTS=2 LAUNCHES=1"),
+    Case("vouch", "vouch", "DETACHES=true"),
+    Case("vouch", "vouch_lagged", "LAG=1"),
+    Case("vouch", "vouch_own_record", "CHECKPOINTS=false DETACHES=true"),
+    Case("vouch", "vouch_own_record_lagged", "CHECKPOINTS=false LAG=1"),
+    flaw("edge", "no_edge", MIXED),
+    flaw("edge", "kept_withheld_instead", MIXED),
+    flaw("edge", "packets_at_once", MIXED),
+    flaw("edge", "mean_by_first_put", MIXED, "MEAN=true"),
+    flaw("edge", "hold_forgotten", MIXED),
+    flaw("vouch", "kept_withheld_too", STUCK),
+    flaw("edge", "join_vouches", MIXED, "STEPS=1"),
+    flaw("edge", "crash_finishes", MIXED, "STEPS=1"),
+    flaw("vouch", "gets_never_vouch", STUCK, "CHECKPOINTS=false"),
+    flaw("vouch", "next_time_unheeded", STUCK),
+    flaw("edge", "old_verdict", MIXED),
+    flaw("edge", "one_report", MIXED),
+    flaw("edge", "dead_survivor", MIXED, "STEPS=1"),
+    flaw("edge", "survivor_unlisted", MIXED, "ALONE=true STEPS=1 ATTEMPTS=2"),
+    flaw("edge", "recall_is_no_launch", MIXED),
+    flaw("edge", "half_joined", MIXED),
 ]

@@ -239,7 +239,8 @@ def test_a_killed_reader_between_puts_goes_on_at_next_time_and_no_later(story):
 
     run.spawn(dies).result()
     log = run.link("log")
-    assert (first := log.next_time("sea")) in (12, 14)
+    first = log.next_time("sea")
+    assert first in (12, 14)
     with pytest.raises(gridlink.UsageError, match="would skip the read"):
         log.get("sea", first + 2)
     assert first == 14 or log.get("sea", 12).repeated

@@ -23,12 +23,14 @@ class Rank(Process):
         self.key, self._variant = key, variant
         self._spec = self._referee.specs[key[0]]
         self.link = self.error = None
-        self.superseded = self.finished = False
+        self.superseded = self.finished = self.is_closing = False
         self.returns = False
         """It has ended, and its next life is on its way."""
         self._getting = self._unredeemed = None
+        self._has_put = self._has_differed = False
         self.generation = 0
         self.born, self._saved_before = world.clock.now, self._referee.saved[key]
+        self._referee.attempts.starts(self)
         Thread(self, self._live)
 
     def _live(self):
@@ -36,8 +38,12 @@ class Rank(Process):
             self.link = self._call(self._join)
             with self.link:
                 self._step_through()
+                self._referee.attempts.passes(self)
                 self._referee.closes(self.key)
                 self._world.await_close(self)
+                self.is_closing = True
+                if self._has_differed:  # Or else its close would pass for giving up.
+                    self._call(self.link.next_time, OUTPUT)
             self.finished = True
         except errors.GridlinkError as error:
             self._judge(error)
@@ -54,6 +60,7 @@ class Rank(Process):
         self.generation = link._session.generation
         self._unbegun = self._referee.unbegun() if link._session.life == 1 else None
         self._referee.joined(self.key, self.generation, link.restart_time, before)
+        self._referee.attempts.passes(self, link.restart_time)
         self._world.happened(self, "join", 0)
         return link
 
@@ -62,12 +69,15 @@ class Rank(Process):
         unsaved = self._call(self.link.next_time, OUTPUT)
         known = self._saved_before if self.superseded else inf  # Not its successors' puts.
         self._referee.resumes_puts(self.key, unsaved, known)
-        if self._spec.checkpoint_every:
+        if self._goes_back():
             return self.link.restart_time
         return max(0, unsaved - self._random.choice([0, 1, 3]))
 
+    def _goes_back(self):
+        return self._spec.checkpoint_every and not self._world.scenario.own_records
+
     def _first_get(self, name):
-        if self._spec.checkpoint_every:
+        if self._goes_back():
             return self.link.restart_time
         time, reader = self._call(self.link.next_time, name), (*self.key, name)
         if self.key[0] == "guest":
@@ -81,13 +91,26 @@ class Rank(Process):
         resume = self._random.choice(self._world.scenario.resumes)
         if resume == "told" or not self._world.keeps_last_read(reader):
             return time
-        return self._referee.asked[reader] + self._spec.inputs[name].every * (resume == "next")
+        own = self._referee.asked[reader] + self._spec.inputs[name].every * (resume == "next")
+        if own <= time or self._spec.checkpoint_every:
+            return own
+        self._require_refusal(name, own)
+        return time
+
+    def _require_refusal(self, name, time):
+        """Without checkpoints, no first get may pass `next_time`, even if the rank knows better."""
+        try:
+            self._call(self.link.get, name, time)
+        except errors.UsageError:
+            return
+        raise Breach("skipped", f"{self} began {name} at {time}, which is past its next_time")
 
     def _step_through(self):
         link, scenario, every = self.link, self._world.scenario, self._spec.checkpoint_every
         firsts = {OUTPUT: self._first_put()} if self._spec.outputs else {}
         firsts |= {name: self._first_get(name) for name in self._spec.inputs}
         start = min(firsts.values())
+        self._referee.attempts.passes(self, start)
         for time in range(start, scenario.steps):
             if every and time % every == 0 and time > start:
                 self._checkpoint(time)
@@ -127,12 +150,15 @@ class Rank(Process):
     def _put(self, time):
         piece = *self.key, time
         values = self._referee.offers(piece, self._variant)
+        self._referee.attempts.offers(self, time, self._variant)
         try:
             wait = self._random.choice(self._world.scenario.waits)
             self._call(self.link.put if wait else self._put_early, OUTPUT, time, {FIELD: values})
             same = True
         except errors.ReplayMismatch:
             same = False
+        self._has_put, self._has_differed = True, not same
+        self._referee.attempts.passes(self, time + 1)
         self._referee.acknowledged(piece, self._variant, same, self.generation)
         self._world.happened(self, "put", time)
         sleep(1e-4)
@@ -140,6 +166,7 @@ class Rank(Process):
     def _put_unread(self, until):
         blank = {FIELD: np.zeros(self.link.cell_shapes[""])}
         for time in range(self._call(self.link.next_time, UNREAD), until + 1):
+            self._referee.attempts.passes(self)
             self._call(self.link.put, UNREAD, time, blank)
 
     def _put_early(self, output, time, fields):
@@ -150,6 +177,8 @@ class Rank(Process):
     def _get(self, name, time):
         referee, reader = self._referee, (*self.key, name)
         referee.asked[reader] = max(referee.asked[reader], time)
+        if not (self._spec.checkpoint_every and self._has_put):  # It has asked `next_time`.
+            referee.attempts.passes(self)
         self._getting, replaced = (name, time), self._is_replaced()
         out = {FIELD: np.zeros(self.link.cell_shapes[""])} if time % 3 == 1 else None
         try:

@@ -8,6 +8,7 @@ import numpy as np
 
 from gridlink.config.coupling import couplings
 from gridlink.config.times.periods import due_times, most_periods
+from tests.simulator.attempts import Attempts
 from tests.simulator.clock import Breach
 from tests.simulator.scenario import FIELD
 
@@ -27,6 +28,7 @@ class Referee:
             for coupling in couplings(self.specs).values()
             for rank in self._ranks(coupling.consumer)
         }
+        self.attempts = Attempts(self.specs)
         self._offered = defaultdict(dict)
         """Each piece's values, by variant, with NaN where they are invalid."""
         self._stands = {}
@@ -150,10 +152,13 @@ class Referee:
             raise Breach("wrong", f"{reader} at {time} got {values}, which no saved puts give")
         if not binding:
             return
+        shown = {}
         for piece, *variants in zip(pieces, match, *matches, strict=True):
             self._require_saved(piece)
             if len(set(variants)) == 1:  # Invalid cells, or an extreme, may hide a put.
                 self._settle(piece, variants[0])
+                shown[piece] = variants[0]
+        self.attempts.check(reader, shown)
         if self._bits.setdefault((reader, time), values.tobytes()) != values.tobytes():
             raise Breach("wrong", f"{reader} at {time} got other bits than before")
 

@@ -68,6 +68,11 @@ def report(
                 for name, stream in member.streams.items()
                 if stream.is_withheld
             }
+            found.unvouched = {
+                name: stream.unvouched[0]
+                for name, stream in member.streams.items()
+                if stream.unvouched
+            }
             found.inputs = {
                 name: unread.get(f"{component}.{name}", {}).get(rank, cursor.unread)
                 for name, cursor in member.cursors.items()

@@ -151,13 +151,23 @@ class WaitForGraph:
         saved = (each for each in reports if each.outputs.get(output, 0) > time)
         if (first := min((each.withheld.get(output, ANY) for each in saved), default=ANY)) > time:
             return []
-        ranks = self._registry.edges.of(producer).awaited(output, first, time)
-        return [
-            Waiter(key)
-            if key in self._blocked
-            else self._vouching_root(key, coupling, first, waited)
-            for key in ((producer, rank) for rank in ranks)
-        ]
+        needs: list[object] = []
+        for rank in self._registry.edges.of(producer).awaited(output, first, time):
+            if (key := (producer, rank)) not in self._blocked:
+                needs.append(self._vouching_root(key, coupling, first, waited))
+            elif self._owes_past_its_get(key, output, time):
+                needs.append(Waiter(key))
+        return needs
+
+    def _owes_past_its_get(self, key: Rank, output: str, time: int) -> bool:
+        """Whether a waiting rank can vouch for this put only once its call has returned.
+
+        Otherwise its word is on its way. A put waits only if it is new, and has then vouched for
+        all. A get reaches the holders behind whatever it has vouched for.
+        """
+        report = self._ranks[key]
+        is_getting = report.wait is not None and report.wait.call == "get"
+        return is_getting and report.unvouched.get(output, ANY) <= time
 
     def _vouching_root(self, key: Rank, coupling: Coupling, time: int, waited: float) -> Root:
         if (root := self._roots.get(name := (key, "vouching", coupling.key, time))) is None:

@@ -163,10 +163,6 @@ class Level:
                 f'some ranks of {name} stopped before their put of "{output}" at t={min(times)}, '
                 f"and others before t={max(times)}"
             )
-        is_model = not (self._view.specs[name].checkpoint_every or self.is_timeless(name))
-        is_bound = is_model and self.run.components[name].replay != "keep-first"
-        if is_bound and any(streams[rank].withheld_from < streams[rank].next for rank in read):
-            raise uneven(f'some ranks of {name} have yet to vouch for their puts of "{output}"')
         grafted = (t for rank in read for feed in streams[rank].feeds.values() for t in feed.grafts)
         since = self._replays_from(name)
         since = since if since == ANY else spec.boundary(since)

@@ -1,0 +1,71 @@
+# The edge of a restart
+
+**Problem.** After a plain crash, one frame could mix two lives of a model that does not restart to the same bits. Rank 0 has put a step,
+and rank 1 has not, when both are killed. In the next life rank 1 comes first, and puts other values. A reader then gets rank 0's old piece
+beside rank 1's new one, and only afterwards does rank 0's replay raise `ReplayMismatch`. A script of 70 lines showed it on 0.7.0. It is now
+`tests/runs/test_vouching.py`. A killed job, `down` in the middle of a step, and a restart by hand all do the same.
+
+**Decision.** A rank that joins again has its *new* puts withheld, until every rank has vouched for its own saved piece of that step.
+[Rules 30 to 32](../protocol/README.md#restarts) give the details.
+
+## Which pieces wait
+
+The first design withheld each *saved* piece from the edge on, until its own rank had vouched for it. Its model held, in 23 million states.
+That model had no reader that fetches ahead.
+
+| Option | Result |
+| --- | --- |
+| Trim all shards to the edge | Drops acknowledged puts after one crash |
+| Withhold the saved pieces | Mixes two lives in 7,023 states (`kept_withheld_instead`). The old piece was served while its rank lived, and lies on the reader's board or among its packets |
+| The same, and recall what readers have fetched | Not built. It needs an answer from every reader's rank before anything is served, and the readers of one rank each would still see two lives of one step |
+| Withhold both kinds | Two models can wait for each other, if their ranks make their calls in different orders (`kept_withheld_too`) |
+| **Withhold the new pieces** | Holds. A replay needs only what was served before the crash, and that stays served |
+| Make the new put itself wait | A rank that passes a token after its put would deadlock, as would two links on one thread |
+
+A withheld put goes by the log. So it is never in a segment, where the courier could find it, and its answer tells the rank to send no packet.
+Regrid workers pull as any reader does, and needed no change. A usual put tests two fields more, and a usual get nothing.
+
+## Who has vouched
+
+The rank says so itself, since only it knows that a mismatch has been raised, or that it has asked `next_time`. It says so as a call
+begins, because that call may wait for credit from a reader that waits for the withheld put.
+
+| Case | Choice, and why |
+| --- | --- |
+| A model with checkpoints skips its replay, by `next_time(output)` | Its next get vouches. Otherwise it waits for a partner that waits for it (`next_time_unheeded`). The price: a model that asks, gets, and then replays all the same is not protected |
+| Let a get vouch if no earlier life made that read | Not built. That is in doubt after a machine's loss. And a rank whose own get returns may then wait in MPI, at every restart |
+| Let the coordinator lift the edge when it finds a cycle | Not built. It takes seconds, and cannot see a wait in MPI |
+| A replay that did not wait, and differs | Its get first raised the mismatch at once. That would have broken models that catch it at the receipt. Now only a get that fails in a cycle does |
+| A get that is refused | It first vouched too. The simulator's first dense seed found the mixed read |
+| A close right after a mismatch | It vouches for nothing: that is how a model exits |
+
+## Launches
+
+A vouch is worth something only beside the lives of the same start. The first idea was to ask at every join which of the other ranks still
+live. But then a rank that puts and dies before a slow peer has first joined would make its saved step unreadable.
+
+So the coordinator counts *launches*, and the lives of one launch need no proof of each other. A first launch withholds nothing, and sends no message.
+An earlier life enters a launch by answering a question, not by having a connection, so no timeout decides anything (`dead_survivor`).
+
+At a job's start each shard reports for its ranks that have yet to join. If all stopped level, nothing is owed, and the edge is gone after one
+round of reports. That is usually over before the first put. A long replay changes the coordinator's record only from the edge on.
+
+The wait graph first led from a reader through any waiting rank that the coordinator had yet to hear of. A harsh seed then gave a false `Deadlock`,
+while that rank's answer was held up by a partition. It now leads only through a rank that waits in a get, and whose own holder says that it still owes.
+
+**Limit.** If a model is killed and started by hand while its brokers run, a rank that had yet to join passes for one of the killed launch
+(`half_joined`). A slow rank of a model that goes on makes the same calls.
+
+An edit carries the first withheld put over to the new ranks. It was at first refused instead, which stopped a run whose rank had only joined, and had then been stopped.
+
+## After an unclean end
+
+Every rank joins anew after a power cut, so the same rule applies, with no digest involved. `withheld_from` is part of a shard's state, and goes
+back with the puts that it covers. `edge_power_cut` checks that. The edge does not cover a step that was read and then lost on every shard. Today the
+digests on disk do.
+
+## Checked
+
+- `protocol/edge.m` and `protocol/vouch.m`: eight configurations hold, and sixteen variants fail. With two steps and two restarts together, the search had not ended after three minutes.
+- The simulator's referee follows each model's attempts (`tests/simulator/attempts.py`). It judges a restart only if no rank of that component has restarted alone before.
+- `tests/simulator/test_vouching.py` loses each holder and the coordinator while an edge stands, for bundles, packets, a lagged mean and regrid workers.
