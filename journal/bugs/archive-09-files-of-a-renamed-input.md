@@ -26,7 +26,7 @@ If no other link was left, that folder was deleted, and one with the same `run_i
 it too, and so [a branch moved a living control's days](archive41-01-a-branch-of-a-moved-control.md). It also missed a folder that was restored together
 with its archive, or by `cp -al` (archive41/03). What stays of it is a warning whenever a folder is spared.
 
-**Still open**, with expected failures in tests/known_issues/test_archives_of_0_6_0.py and test_archives_out_of_reach.py:
+**It stayed open**:
 
 - A folder that only 0.6.0 wrote. The run has no note of where it is. A run file's `command` may name it, but 0.6.0 did not note which
   folder wrote there either. So it is then the next case.
@@ -39,3 +39,5 @@ A copy with a `run_id` of its own is no part of this. Those files are of its ori
 
 **Tests.** `test_a_rewind_takes_back_the_files_of_an_input_that_is_then_renamed` in tests/apps/test_archive_follows_the_present_history.py,
 and tests/apps/test_archive_that_nobody_goes_on_with.py.
+
+**Ended** by [the manifest](../the-manifest.md). Such a rewind is refused until `gridlink adopt`, which also adds a folder that the run does not know.

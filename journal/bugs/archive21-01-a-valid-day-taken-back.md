@@ -20,12 +20,14 @@ It was a wrong guess that nothing else has a guest's input. The run's records ke
 and their grids' digests, and so does each state from before an edit. Those are tried first. Failing that, a store's last record is made into a
 netCDF file, and gives its grid as any file does. On a regional store of the true 0.6.0, a rewind moved two days before this, and now one.
 
-**Still open** if the records have forgotten the guest, and its grid file had more than the archive shows, such as a mask of its own. Then only
+**It stayed open** if the records have forgotten the guest, and its grid file had more than the archive shows, such as a mask of its own. Then only
 the hash depends on the lag, and it cannot be made without that grid. The file moves, since with a lag of 0 it would hold an abandoned value, and
-a warning says that it may be valid. tests/known_issues/test_archives_of_0_6_0.py shows it.
+a warning says that it may be valid.
 
 **Cost.** A visit to such a folder reads the run's records. It was not timed.
 
 **Tests.** `test_a_removed_input_that_0_6_0_wrote_loses_just_its_abandoned_days` in
 tests/apps/test_archive_follows_the_present_history.py, and `test_a_guest_of_0_6_0_loses_just_its_abandoned_days` and the three after it in
 tests/apps/test_archive_that_nobody_goes_on_with.py. Those of the second fix were seen to fail without it.
+
+**Ended** by [the manifest](../the-manifest.md). The rewind is refused until `gridlink adopt --lag` gives the lag.

@@ -1,4 +1,4 @@
-# A restore of machines that share no folder kept a guest's abandoned days (partly open)
+# A restore of machines that share no folder kept a guest's abandoned days
 
 `archive41/02` and `archive41/04`
 
@@ -21,7 +21,7 @@ A guest renews it every minute, and at its end. The records note what they had r
 **Rejected.** Letting the folder judge every start that was broken off would move valid days after a crash and one old disk. Bounding that by the last
 checkpoint would still move those that were saved after it.
 
-**Still open**, with an expected failure in tests/known_issues/test_archives_out_of_reach.py. If the guest noted no checkpoint after a copy from mid-job, and comes
+**It stayed open**. If the guest noted no checkpoint after a copy from mid-job, and comes
 back on another machine, there is neither sign. To that guest it is a plain crash, after which those days are valid, and must be neither moved nor refused.
 
 **Wrong guesses.** That every start has a name in the records: the first has none. And that a life ends with its start: a guest may outlast a cold start.
@@ -31,3 +31,5 @@ timed. A guest whose own machine has an old disk, and whose job had also crashed
 
 **Tests.** The last five in tests/launch/test_archives_of_machines_apart.py. The restore from mid-job, the refusal and the trial on another machine were seen to fail
 without the fix. The others hold that one old disk still takes back nothing.
+
+**Ended** by [the manifest](../the-manifest.md). The guest is refused, and `gridlink adopt` moves what it wrote after the backup's last cut.

@@ -1,4 +1,4 @@
-# A backup from just after a move is restored as a copy (open)
+# A backup from just after a move is restored as a copy
 
 `clients40/09`
 
@@ -22,4 +22,6 @@ brokers its first job moved the original's valid frames to `rewound/`, with no e
 
 **Changed.** The refusal no longer advises removing the recording.
 
-**Test.** tests/known_issues/test_archives_out_of_reach.py, which is expected to fail.
+**Test.** tests/runs/test_copy_on_another_file_system.py.
+
+**Ended** by [the manifest](../the-manifest.md). A recording no longer goes by the `run_id`.

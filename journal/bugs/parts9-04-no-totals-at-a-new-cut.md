@@ -34,9 +34,11 @@ missing file, and the files are counted again at the month's last read. That cos
 
 **Still open** if the files do not come back, and no fix is possible. The days before the cut are then in three places. The run has released
 their steps. Their digests give no values. The later totals have them only summed with abandoned days, whose files are gone too.
-Holding the run until the files return was rejected, since they may have been deleted on purpose. tests/known_issues/test_archives_of_0_6_0.py
+Holding the run until the files return was rejected, since they may have been deleted on purpose. tests/apps/test_archive_asks_for_a_months_files.py
 shows it for a backup and for a rewind.
 
 **Tests.** `tests/apps/test_archive_asks_for_a_months_files.py`, whose first two were seen to fail without the third fix,
 `tests/apps/test_archive_recounts_a_month.py`, and `test_a_backup_has_its_months_totals_though_the_files_are_gone` in
 tests/apps/test_archive_follows_the_present_history.py.
+
+**Since** [the manifest](../the-manifest.md), the later days' totals are kept, and any later job that finds the files writes the month.

@@ -1,4 +1,4 @@
-# A copied experiment is refused its own copy of the archive (open)
+# A copied experiment is refused its own copy of the archive
 
 `tools50/01`, and `links51/03`, where the copy is rewound first.
 
@@ -16,3 +16,5 @@ That is a likeness, and no proof: a copy [took its original's earlier `--out`](l
 file system, has a new one, and is still the original's only one.
 
 **Test.** `test_a_copy_goes_on_with_its_own_copy_of_an_outside_archive`, in tests/known_issues/test_copied_experiments.py, is expected to fail.
+
+**Ended** by [the manifest](../the-manifest.md), which records where the archive was. An earlier release's archive must have had one job under this one before it is copied.

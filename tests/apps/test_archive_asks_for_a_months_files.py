@@ -10,7 +10,7 @@ from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_files_moved_away import MEANS, to_tape
 from tests.apps.test_archive_follows_the_present_history import OCEAN, back_up
 from tests.apps.test_archive_histories import NO_LAND, NORTHERN, daily_job, means, put_daily, rewind
-from tests.apps.test_archive_that_nobody_goes_on_with import guest_job
+from tests.apps.test_archive_that_nobody_goes_on_with import days, guest_job
 from tests.harness import results, wait_until
 
 
@@ -46,24 +46,24 @@ def from_tape(tmp_path, out, count):
         shutil.move(file, out)
 
 
-@pytest.mark.parametrize("days", [[], range(33, 62)], ids=["with no read", "a month later"])
-def test_or_else_in_the_first_later_job_that_finds_them(start_run, tmp_path, days):
+@pytest.mark.parametrize("later", [[], range(33, 62)], ids=["with no read", "a month later"])
+def test_or_else_in_the_first_later_job_that_finds_them(start_run, tmp_path, later):
     run, options = backup_without_totals(start_run, tmp_path)
     said = daily_job(run, range(3, 31), *options, value=31).result()
     assert (said.count("is gone"), said.count("no mean for 1980-01 yet")) == (1, 1)
     to_tape(out := tmp_path / "out"), from_tape(tmp_path, out, 2)
     daily_job(run, [31, 32], *options).result()
     assert means(out / "monthly") == []
-    from_tape(tmp_path, out, 1), daily_job(run, days, *options).result()
-    assert means(out / "monthly") == pytest.approx([15 + 28, 45][: 1 + bool(days)])
+    from_tape(tmp_path, out, 1), daily_job(run, later, *options).result()
+    assert means(out / "monthly") == pytest.approx([15 + 28, 45][: 1 + bool(later)])
     assert not [*out.glob(".gridlink/*/awaiting/*")]
 
 
 def test_also_after_a_rewind_to_a_cut_whose_totals_were_not_kept(start_run, tmp_path):
-    def job(days, value):
+    def job(put, value):
         ranks = [start_archiver(run.up(), "--monthly", rank=rank) for rank in range(2)]
         with run.join("ocean", grid=NO_LAND) as ocean:
-            put_daily(ocean, days, value)
+            put_daily(ocean, put, value)
         results(ranks), run.down()
 
     run = start_run(MEANS.replace("r]\nranks = 1", "r]\nranks = 2"), up=False)
@@ -102,3 +102,16 @@ def test_a_guest_finds_the_totals_that_its_last_job_left_in_a_backup(start_run, 
     guest_job(restore(run, tmp_path), range(4, 31), *options)
     assert means(out / "monthly", "ocean_surface") == pytest.approx([15])
     assert len([*run.dir.glob("archive-folders/*.totals")]) == 1
+
+
+def test_a_late_month_displaces_no_later_one_in_a_store(start_run, tmp_path):
+    run, out = start_run(MEANS, up=False), tmp_path / "out"
+    options = "--monthly", "--format", "zarr", "--out", out
+    daily_job(run, range(3), *options).result()
+    for totals in [*out.rglob("*.totals"), *run.dir.glob("archive-folders/*/*/*.totals")]:
+        totals.unlink()
+    (out / "sea.zarr").rename(tmp_path / "tape")
+    daily_job(run, range(3, 60), *options).result()
+    (out / "sea.zarr").rename(out / "sea.2.zarr"), (tmp_path / "tape").rename(out / "sea.zarr")
+    daily_job(run, [60], *options).result()
+    assert sorted(days(out / "monthly") + days(out / "monthly", "sea.2")) == [15, 45]

@@ -370,3 +370,15 @@ def test_a_late_guest_is_refused_days_that_0_6_0_may_have_written_after_a_backup
     assert "gridlink adopt" in guest.output and days(out, "ocean_surface") == [*range(4)]
     adopt(run, out)
     assert days(out, "ocean_surface") == [0, 1]
+
+
+def test_a_backup_from_before_an_earlier_releases_rewind_heeds_its_own(start_run, tmp_path):
+    def old_job(put):
+        daily_job(run, put, "--out", out).result(), as_left_by("0.7.0", run, out)
+
+    run, out = start_run(MANY_CUTS + MEANS, up=False), tmp_path / "out"
+    old_job(range(4)), back_up(run, tmp_path), old_job(range(4, 8))
+    rewind(run, "6d"), old_job([6]), restore(run, tmp_path)
+    assert days(out) == [0, 1, 2, 3]
+    rewind(run, "2d")
+    assert days(out) == [0, 1]

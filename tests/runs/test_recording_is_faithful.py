@@ -16,9 +16,10 @@ import gridlink
 from gridlink import ConfigError, DataLost, EndOfStream, Grid
 from gridlink.client.offline import recording_file
 from gridlink.launch.edits.handover import carry_over
+from gridlink.util.outside import manifest
 from gridlink.wire import widening
 from tests.apps.adoption import adopt
-from tests.harness import PATIENCE
+from tests.harness import PATIENCE, results
 from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, globe, model, pair, put, read, values
 from tests.runs.test_edits import edit
 
@@ -466,3 +467,16 @@ def test_a_replay_of_0_4_0_knows_which_ranks_had_sources(story, tape):
     note.unlink()  # That release wrote none.
     (south := tape.replay(cells=SOUTH)).get("ocean", 0)
     assert not south.has_sources("ocean"), "a rank over land has sources"
+
+
+def test_many_ranks_that_begin_at_once_note_one_start(story, tape):
+    def record(rank):
+        os.environ["GRIDLINK_RECORD"] = str(tape.path)
+        with gridlink.join("air", rank, grid=GRID, cells=INDEX.ravel()[rank::12]) as air:
+            air.get("ocean", 0)
+
+    run = story(pair(air={"ranks": 12}))
+    put(run.link("ocean"), 0)
+    results([run.spawn(record, rank) for rank in range(12)])
+    assert len(manifest.read(tape.path, "ocean").stretches) == 1
+    read(tape.replay(rank=0), 0)

@@ -55,10 +55,9 @@ def fence_for(link: Link, claimant: Claimant, folder: Path, passes: str) -> tupl
     if not link.run_id:
         life = Life(_REPLAY.seal, link.component, link.rank, link.spec.ranks, 0, 0, 0)
         return replace(claimant, past=lambda: _REPLAY), Fence(folder, passes, life, lambda: None)
-    seal = claimant.past().seal
+    seal = (joined := claimant.past()).seal
 
-    def past() -> Past:
-        now = claimant.past()
+    def checked(now: Past) -> Past:
         if now.seal != seal or not seal:
             raise ConfigError(f"{link.folder.path} has been written anew since this rank joined.")
         if later := now.rewinds[len(link.rewinds) :]:
@@ -68,7 +67,7 @@ def fence_for(link: Link, claimant: Claimant, folder: Path, passes: str) -> tupl
     age = len(link.rewinds), link._session.generation, link._session.life
     life = Life(seal, link.component, link.rank, link.spec.ranks, *age)
     fence = Fence(folder, passes, life, partial(_confirm, link), link.folder.given_path)
-    return replace(claimant, past=past), fence
+    return replace(claimant, past=lambda: checked(claimant.past()), at_join=checked(joined)), fence
 
 
 def _confirm(link: Link) -> None:

@@ -37,6 +37,8 @@ class Claimant:
     """Whether a copy of the folder, or its original, lies there."""
     date: Callable[[int], str]
     """A model time in words."""
+    at_join: Past | None = None
+    """A rank's. While that start holds the files, the rank need not ask the run again."""
 
 
 @dataclass(frozen=True)

@@ -84,7 +84,8 @@ def settle(
     if verdict.stale:
         page.taken.append(Taking(holder.start, verdict.stale, files.take_back(verdict)))
         manifest.write_last(fence.root, claim.name, None)
-    page.stretches = verdict.kept
+    # An earlier release's stretches all count its last rewinds, which a backup may lack.
+    page.stretches = [replace(s, rewinds=min(s.rewinds, len(past.rewinds))) for s in verdict.kept]
     if owns_all:
         give_seal(page, past.seal)
     page.holder = holder
@@ -129,7 +130,7 @@ class Hold:
         `unread` gives the time of the rank's next file. Only the first rank to come does any work.
         It calls `go_back` with the page, and the cuts that no writer has heeded yet.
         """
-        if self._is_held(seen := self._claimant.past(), content):
+        if self._is_held(seen := self._claimant.at_join or self._claimant.past(), content):
             return
         with self._fence.queue():
             if self._is_held(seen, content):
