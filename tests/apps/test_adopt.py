@@ -1,5 +1,6 @@
 """When a run is asked about the files outside its folder, and what `gridlink adopt` then does."""
 
+import shutil
 import sys
 import tempfile
 
@@ -161,3 +162,23 @@ def test_a_page_is_written_once_in_a_job_however_many_files_that_has(run, out):
     rank.result()
     assert (page.stat().st_ino, page.read_bytes()) == before
     assert len(manifest.read(out, "sea").stretches) == 2
+
+
+@pytest.mark.parametrize("by_way_of", [None, "/dev/shm"], ids=["a backup", "another file system"])
+def test_a_folder_that_is_written_anew_under_another_name_goes_on_unasked(run, out, by_way_of):
+    with tempfile.TemporaryDirectory(dir=by_way_of) as place:
+        kept = shutil.copytree(run.dir, f"{place}/kept")
+        shutil.rmtree(run.dir)
+        reach_by(run, shutil.copytree(kept, run.path / "renamed"))
+    daily_job(run, [4], "--out", out).result()
+    assert means(out) == [0, 1, 2, 3, 4]
+
+
+def test_a_restored_folder_is_marked_and_given_its_archive_by_one_command(run, out, tmp_path):
+    kept = shutil.copytree(run.dir, tmp_path / "kept")
+    daily_job(run, [4], "--out", out).result()
+    shutil.rmtree(run.dir), shutil.copytree(kept, run.dir)
+    assert "Marked" in adopt(asked(run, out), "--restored") and run.folder.restored_in()
+    assert means(out) == [0, 1, 2, 3]
+    done = cli("adopt", "--dir", run.up().dir, "--restored")
+    assert done.returncode == 1 and "is running" in done.stderr

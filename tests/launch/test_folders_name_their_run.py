@@ -120,33 +120,46 @@ def test_nor_does_such_a_copy_of_a_folder_that_has_no_seal(start_run):
     assert run.folder.run_id() == UNSTARTED
 
 
-def test_nor_is_such_a_copy_the_original_of_a_restored_backup(start_run):
-    """As above. The spare copy was made after the run's folder had been removed."""
-    run = start_run(pair())
-    run.down()
-    manifest = run.folder.manifest()
-    run.dir.rename(removed := run.path / "removed")
-    for place in (spare := run.path / "spare"), run.dir:
-        shutil.copytree(removed, place, ignore=_sockets)
-        home = replace(manifest.home, inode=spare.stat().st_ino)
-        RunFolder(place).write_manifest(replace(manifest, home=home))
+def restore_in_place(path):
+    shutil.copytree(removed := path.rename(path.with_name("removed")), path, ignore=_sockets)
     shutil.rmtree(removed)
-    assert RunFolder(run.dir).identify()[0] == manifest.identity
-    assert RunFolder(spare).identify()[0].copy_of == (manifest.identity.run,)
+    return RunFolder(path)
 
 
-def test_a_backup_that_is_restored_with_its_old_inode_is_the_original_of_its_copies(start_run):
-    """As above. Only its original tells a copy on another file system from a folder that moved."""
-    run = start_run(pair())
-    run.down()
-    manifest = run.folder.manifest()
-    shutil.copytree(removed := run.dir.rename(run.path / "removed"), run.dir, ignore=_sockets)
-    shutil.rmtree(removed)
-    home = replace(manifest.home, inode=run.dir.stat().st_ino)
-    RunFolder(run.dir).write_manifest(replace(manifest, home=home))
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
-        copy = shutil.copytree(run.dir, Path(place, "copy"))
-        assert RunFolder(copy).identify()[0].copy_of == (manifest.identity.run,)
+@pytest.mark.parametrize("parent", [None, "/dev/shm"], ids=["beside it", "elsewhere"])
+@pytest.mark.parametrize("release", ["this", "0.7.0"])
+def test_a_run_that_was_just_restored_is_the_original_of_its_copy(start_run, parent, release):
+    """Whichever of the two is given the inodes that the restore has freed."""
+    run = start_run(pair(), up=release == "this")
+    if release == "this":
+        run.down()
+    else:
+        stored.unpack("power_cut_0.7.0.tar.gz", run.dir)
+        home = replace(run.folder.manifest().home, path=bytes(run.dir.resolve()))
+        run.folder.write_manifest(replace(run.folder.manifest(), home=home))
+    identity = restore_in_place(run.dir).manifest().identity
+    with tempfile.TemporaryDirectory(dir=parent) as place:
+        copy = RunFolder(shutil.copytree(run.dir, Path(place, "copy")))
+        for each in (None, copy.path, run.dir) if release == "this" else (None,):
+            if each:
+                with_its_inodes_on_record(each)
+            assert run.folder.identify()[0] == identity
+            assert copy.identify()[0].copy_of == (identity.run,)
+
+
+def test_so_is_a_machines_own_folder_and_another_machines_is_no_copy(old):
+    folder = restore_in_place(old.path / "disk0")
+    copy = RunFolder(shutil.copytree(folder.path, old.path / "member0"))
+    assert not folder.identify(apart=True)[0].copy_of and copy.identify(apart=True)[0].copy_of
+    assert copy.has_other_folder_at(folder.path)
+    assert not folder.has_other_folder_at(old.path / "disk1")
+
+
+def test_a_restored_folder_that_is_reached_by_a_link_is_no_copy(start_run):
+    (run := start_run(pair())).down()
+    identity = restore_in_place(run.dir).manifest().identity
+    run.dir.symlink_to(renamed := run.dir.rename(run.path / "renamed"))
+    assert RunFolder(renamed).identify()[0] == identity
 
 
 def test_a_call_that_is_made_before_a_restored_folder_has_started_is_answered_once_it_has(old):

@@ -8,7 +8,6 @@ import pytest
 import gridlink
 from gridlink.client import admin
 from gridlink.cluster.store.embedded_etcd.seat import read_note
-from gridlink.launch.restoring import mark_restored
 from gridlink.wire.folder import RunFolder
 from tests.cluster.seeds import etcd_or_skip, lone_etcd
 from tests.harness import PATIENCE, cli, results, wait_until
@@ -169,7 +168,8 @@ def test_two_voters_of_an_undone_job_leave_once_the_restore_is_plain(start_run):
 
 def marked(job, *indices):
     for index in indices:
-        mark_restored(RunFolder(job.run.path / f"disk{index}"))
+        done = cli("adopt", "--restored", "--dir", job.run.path / f"disk{index}")
+        assert done.returncode == 0, done.stderr
     return job
 
 

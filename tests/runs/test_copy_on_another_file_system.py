@@ -11,7 +11,7 @@ from tests.apps.adoption import adopted
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_follows_the_present_history import back_up
 from tests.runs.stories import pair, put, read
-from tests.runs.test_identity import copy, stopped, swap_in
+from tests.runs.test_identity import contents, copy, stopped, swap_in
 from tests.runs.test_recording_is_faithful import tape  # noqa: F401
 
 
@@ -24,20 +24,24 @@ def copy_and_hide(run, branch, place, put_in="far/away/elsewhere"):
     run.folder = RunFolder(run.dir)
 
 
-@pytest.mark.parametrize("put_in", ["old/run", "far/away/elsewhere"])
-def test_their_disks_cannot_be_mixed(story, put_in):
+@pytest.mark.parametrize("jobs", [0, 1, 3], ids="the original has had {} jobs since".format)
+def test_their_disks_cannot_be_mixed(story, jobs):
     run, branch = stopped(story), story(pair(), up=False)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as place:
-        copy_and_hide(run, branch, place, put_in)
+        copy_and_hide(run, branch, place)
         for _ in range(2):
-            air = branch.up().link("air")
+            branch.up().link("air")
             branch.down()
-        assert air.run_id != run.id or put_in != "old/run"
-        read(run.up().link("air"), 0, 10)
-        run.down()
+        for _ in range(jobs):
+            run.up().link("air")
+            run.down()
         swap_in(branch.folder.data_dir("b1"), run, "b1")
-        with pytest.raises(gridlink.ConfigError, match="belongs to another run"):
+        before = contents(disk := run.folder.data_dir("b1"))
+        with pytest.raises(gridlink.GridlinkError, match="b1 is refused"):
             run.up()
+        assert contents(disk) == before and any(disk.glob("*.shard"))
+        disk.rename(run.path / "away")
+        read(run.up().link("air"), 0, 10)
 
 
 def recorded_job(tape, run, *times):  # noqa: F811

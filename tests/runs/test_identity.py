@@ -173,11 +173,15 @@ def test_a_copy_of_a_stopped_run_goes_on_as_another_run(story, moved_to):
 
 
 @pytest.mark.parametrize("links", ["symbolic", "hard"])
-def test_a_copy_that_shares_files_with_its_original_is_refused(story, links):
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_copy_that_shares_files_with_its_original_is_refused(story, links, is_renamed):
     run, branch = stopped(story), story(pair(), up=False)
     disk = run.folder.data_dir("b0")
     disk.symlink_to(disk.rename(run.path / "scratch"))
     copy(run.dir, branch.dir, "-a" if links == "symbolic" else "-al")
+    if is_renamed:
+        run.folder = RunFolder(renamed := run.dir.rename(run.path / "renamed"))
+        run.dir = renamed
     with pytest.raises(gridlink.ConfigError, match="cp -aL"):
         branch.up()
     shutil.rmtree(branch.dir)

@@ -127,11 +127,11 @@ def test_under_any_umask_and_behind_a_link_the_run_is_closed_to_others(story, tm
 
 
 @pytest.mark.parametrize("kind", ["a pipe", "a link to an endless file", "a huge file", "brackets"])
-def test_a_moved_run_resumes_whatever_its_neighbour_calls_a_manifest(story, tmp_path, kind):
+def test_a_copy_starts_whatever_is_called_a_manifest_in_its_old_place(story, tmp_path, kind):
     run = story(pair())
     run.down()
-    moved = run.dir.rename(run.dir.with_name("moved"))
-    (file := moved.with_name("theirs") / "run.json").parent.mkdir()
+    moved = shutil.copytree(run.dir, run.dir.with_name("moved"))
+    (file := run.folder.manifest_file).unlink()
     if kind == "a pipe":
         os.mkfifo(file)
     elif kind == "brackets":

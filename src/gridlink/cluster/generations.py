@@ -23,7 +23,6 @@ log = logging.getLogger(__name__)
 
 _COLD_TICKS = 20
 """How long a coordinator that knows only new lives waits for an old one to speak up."""
-_MOST_STARTS = 200
 
 
 def awaited(view: ClusterMetadata, brokers: Membership) -> list[str]:
@@ -90,15 +89,7 @@ class Generations:
         self._publish("run", self._started(new))
 
     def _started(self, new: RunRecord) -> RunRecord:
-        """This start is named after the coordinator's life, since that is random."""
-        run = self._view.run
-        starts = (*run.latest_starts, f"{self._life:x}")[-_MOST_STARTS:]
-        ends = dict(run.broken_off)
-        if run.latest_starts and not run.stopping:
-            ends[run.latest_starts[-1]] = self._view.reached()
-        kept = {name: ends[name] for name in starts if name in ends and name != starts[-1]}
-        new = new.started(self.start_id(), self._view.last_cut(), is_clean=run.stopping)
-        return replace(new, starts=starts, broken_off=kept)
+        return new.started(self.start_id(), self._view.last_cut(), is_clean=self._view.run.stopping)
 
     def begin_first(self) -> None:
         """List the start of records that no broker has used: a new run's, or an edit's."""

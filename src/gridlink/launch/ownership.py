@@ -9,14 +9,13 @@ from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.identity import original_of
 from gridlink.wire.records import RunRecord
 
 
 def require_own(folder: RunFolder) -> None:
     """For a folder that all the brokers share. The caller has its turn."""
     locks.require_shared_locks(folder)
-    identity, _, _ = folder.identify()
+    identity, _ = folder.identify()
     if _recorded_run(folder) not in ("", identity.run, *identity.copy_of):
         raise ConfigError(
             f"{folder.store_file} belongs to another run than {folder.manifest_file.name} does. "
@@ -26,8 +25,7 @@ def require_own(folder: RunFolder) -> None:
 
 def refuse_entangled_copy(folder: RunFolder, own_etcd: bool) -> None:
     """For one machine's part of a run, which cannot tell the others that it is a copy."""
-    home = folder.manifest().home if folder.manifest_file.exists() else None
-    original = home and original_of(folder.path, home, search=True)
+    original = folder.original() if folder.manifest_file.exists() else None
     if original and locks.running(RunFolder(original)):
         raise ConfigError(
             f"{folder.path} is a copy of {original}, whose broker is running. To branch a run, "

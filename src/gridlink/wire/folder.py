@@ -19,21 +19,11 @@ from gridlink.util.file_locks import is_locked
 from gridlink.util.own_files import ONLY_OWNER_WRITES, require_own, require_secret, secure_folder
 from gridlink.util.starts import Past
 from gridlink.wire import seal, stamp
-from gridlink.wire.identity import (
-    UNNAMED,
-    UNSTARTED,
-    Home,
-    Identity,
-    has_crossed,
-    home_at,
-    new_id,
-    original_of,
-    was_rewritten,
-)
+from gridlink.wire.identity import UNNAMED, UNSTARTED, Identity, new_id
 from gridlink.wire.records import Holder, RunRecord
 from gridlink.wire.seal import Seal
 from gridlink.wire.seating import Voter
-from gridlink.wire.upgrade.home import counts_as_sealed
+from gridlink.wire.upgrade.home import Home, counts_as_sealed
 
 FORMAT = 6
 """Formats 4 and 5 lack only fields that have defaults. Format 3 has no changeovers, and no
@@ -78,8 +68,7 @@ class RunManifest(Struct, kw_only=True):
     """It was written anew, and was then sealed by a command that starts no broker."""
     home: Home | None = None
     crossing: str = ""
-    """Random, and new each time that the folder has come to another file system. It may have been
-    copied there, and its disks must then not be mixed with those of the original."""
+    """An earlier release had these two in place of a seal."""
     stamping: bool = False
     """The identity is new, and the disks may not have it yet."""
     has_unchecked_grids: bool = msgspec.field(default=False, name="begun_by_0_3")
@@ -162,6 +151,15 @@ class _Versioned(Struct):
 class _Owned(Struct):
     identity: Identity | None = None
     seal: Seal | None = None
+    home: Home | None = None
+    crossing: str = ""
+
+
+def _recorded_name(manifest: RunManifest | _Owned) -> str:
+    """The seal name that it has, if its seal is intact."""
+    if manifest.seal:
+        return manifest.seal.name
+    return manifest.home.nonce + manifest.crossing if manifest.home else ""
 
 
 def _owner_of(place: Path) -> _Owned:
@@ -293,7 +291,7 @@ class RunFolder:
         for records in self.path.glob(f"{self.store_file.name}*"):
             with suppress(FileNotFoundError):  # A live store's log comes and goes.
                 records.chmod(records.stat().st_mode & 0o700)
-        identity, nonce, stamping = self.identify(apart)
+        identity, stamping = self.identify(apart)
         name = self.seal_name() if self.manifest_file.exists() else ""
         if not self.token_file.exists():
             write_whole(self.token_file, (token or os.urandom(32).hex()).encode())
@@ -303,24 +301,14 @@ class RunFolder:
             from gridlink.wire.certificate import derive
 
             write_whole(self.tls_file, derive(self.token(), "wire", "run.gridlink.invalid"))
-        manifest = replace(manifest, format=FORMAT)
+        manifest = replace(manifest, format=FORMAT, home=None, crossing="")
         if self.manifest_file.exists():
             before = self.manifest()
             if apart and before.format == 3:
                 manifest = replace(manifest, format=3)
-            manifest = replace(
-                manifest, has_unchecked_grids=before.has_unchecked_grids, crossing=before.crossing
-            )
-            if (
-                before.home
-                and not apart
-                and self._is_whole()
-                and has_crossed(self.path, before.home)
-            ):
-                manifest, stamping = replace(manifest, crossing=new_id()), True
-        home = home_at(self.path, nonce)
+            manifest = replace(manifest, has_unchecked_grids=before.has_unchecked_grids)
         own = self._renew_seal(name)
-        manifest = replace(manifest, identity=identity, seal=own, home=home, stamping=stamping)
+        manifest = replace(manifest, identity=identity, seal=own, stamping=stamping)
         self.write_manifest(manifest)
         seal.remove_earlier(self.path, own)
         if stamping:
@@ -362,7 +350,7 @@ class RunFolder:
         manifest = self.manifest()
         if (own := manifest.seal) is None:
             is_intact = manifest.home and counts_as_sealed(self.manifest_file, manifest.home)
-            return manifest.home.nonce + manifest.crossing if manifest.home and is_intact else ""
+            return _recorded_name(manifest) if is_intact else ""
         if seal.matches(self.path, own) or seal.matches(self.path, own, self._is_in_use()):
             return "" if self._is_clone(own) else own.name
         return "" if self.manifest().seal == own else self.seal_name()  # A start has renewed it.
@@ -388,12 +376,14 @@ class RunFolder:
     def has_other_folder_at(self, place: Path) -> bool:
         """Whether this run's original, or a copy or a backup of it, lies there."""
         with suppress(*_NO_RUN):
-            ours, theirs = self.manifest().identity, _owner_of(place).identity
+            own, found = self.manifest(), _owner_of(place)
+            ours, theirs = own.identity, found.identity
             if self.is_apart() and place.stat().st_uid == self.path.stat().st_uid:
                 other = RunFolder(place)  # Another machine's folder has other brokers' disks.
                 if {d.name for d in self._disks()} & {d.name for d in other._disks()}:
                     ours, theirs = self.served(), other.served()
-            if ours and theirs and ours.is_related_to(theirs):
+            has_one_name = "" != _recorded_name(own) == _recorded_name(found)
+            if has_one_name or (ours and theirs and ours.is_related_to(theirs)):
                 return not seal.is_same_folder(place, self.path)
         return False
 
@@ -405,42 +395,66 @@ class RunFolder:
         """Its last key is a digest. A changed digit would otherwise pass for an edit of the run."""
         write_whole(self.manifest_file, with_digest(msgspec.json.encode(manifest)))
 
-    def identify(self, apart: bool = False) -> tuple[Identity, str, bool]:
-        """The identity and nonce to start with, and whether the disks have yet to be given them.
+    def identify(self, apart: bool = False) -> tuple[Identity, bool]:
+        """The identity to start with, and whether the disks have yet to be given it.
 
         It changes nothing, and raises `ConfigError` if any disk is another run's.
         """
         before = self.manifest() if self.manifest_file.exists() else None
         fresh = Identity("" if apart else new_id())
-        if before is None or before.identity is None or before.home is None:
+        if before is None or before.identity is None or not (last := before.seal or before.home):
             # Apart, a new folder may be given a disk of an earlier release: the coordinator judges.
             for disk in () if apart else self._disks():
                 if before is None or stamp.read(disk):
                     stamp.check(disk, stamp.Stamp(fresh))
-            return fresh, new_id(), True
-        identity, nonce, stamping = before.identity, before.home.nonce, before.stamping
+            return fresh, True
+        identity, stamping = before.identity, before.stamping
         for disk in () if apart else self._disks():
             found = stamp.read(disk)
             if not (stamping and (found is None or found.identity.run in identity.copy_of)):
                 stamp.check(disk, stamp.Stamp(identity if identity.run else fresh))
-            if found and not stamping and found.crossing != before.crossing:
-                raise stamp.refusal(disk, "belongs to another run, or to a copy of this one")
-        if original := original_of(self.path, before.home, search=True):
+        if not self.is_sealed() and self._is_copy(last, apart):
+            return Identity(fresh.run, (*identity.copy_of, identity.run)), True
+        return identity if identity.run or apart else fresh, stamping
+
+    def original(self) -> Path | None:
+        """If this folder was written anew, the run's other folder that lies where it was sealed."""
+        manifest = self.manifest()
+        if (last := manifest.seal or manifest.home) and not self.is_sealed():
+            place = Path(os.fsdecode(last.path))
+            return place if self.has_other_folder_at(place) else None
+        return None
+
+    def _is_copy(self, last: Seal | Home, apart: bool) -> bool:
+        """For a folder that was written anew. One in its old place, or on another file system with
+        no original in sight, has been restored or moved. So has a machine's own folder.
+
+        Raises `ConfigError` if a copy has only links to what may be its original's.
+        """
+        original, path, place = self.original(), self.path, Path(os.fsdecode(last.path))
+        is_beside = path.stat().st_dev == last.device
+        with suppress(OSError):
+            is_beside &= not seal.is_same_folder(place, path)
+        if original:
             self._refuse_sharing(RunFolder(original))
-        if original or (self._is_whole() and not apart and was_rewritten(self.path, before.home)):
-            return Identity(fresh.run, (*identity.copy_of, identity.run)), new_id(), True
-        return identity if identity.run or apart else fresh, nonce, stamping
+        elif is_beside and not apart and (linked := self._linked()):
+            raise ConfigError(
+                f"{path} is a copy of {place}, but {linked} is only a link, to "
+                "what that run may use under another name. Copy the folder with `cp -aL`. If this "
+                "is the run itself, give it its old name for one start."
+            )
+        return bool(original) or (is_beside and not apart)
 
     def own_stamp(self) -> stamp.Stamp:
         """What an unused disk is given."""
         manifest = self.manifest()
         run = manifest.identity.run if manifest.identity else ""
-        return stamp.Stamp(Identity(run), "" if run else self._seal(), manifest.crossing)
+        return stamp.Stamp(Identity(run), "" if run else self._token_hash())
 
     def run_id(self) -> str:
         """The run to greet, if the folder knows it. A copy's cards name its original's brokers."""
         manifest = self.manifest()
-        if manifest.identity is None or manifest.home is None:
+        if manifest.identity is None or not (manifest.seal or manifest.home):
             return ""
         if self.data_dir("").exists() and not self.has_started():
             return UNSTARTED
@@ -462,8 +476,12 @@ class RunFolder:
     def _disks(self) -> list[Path]:
         return sorted(self.data_dir("").glob("*/"))
 
-    def _is_whole(self) -> bool:
-        return all(disk.resolve().is_relative_to(self.path.resolve()) for disk in self._disks())
+    def _linked(self) -> Path | None:
+        """A disk that lies outside the folder, or a store that has another name too."""
+        if self.store_file.exists() and self.store_file.stat().st_nlink > 1:
+            return self.store_file
+        inside = self.path.resolve()
+        return next((d for d in self._disks() if not d.resolve().is_relative_to(inside)), None)
 
     def _restamp(self, disk: Path, copied: bool) -> None:
         own, found = self.own_stamp(), stamp.read(disk)
@@ -475,7 +493,7 @@ class RunFolder:
             parents = (*found.identity.copy_of, found.identity.run or UNNAMED + new_id())
             stamp.write(disk, replace(own, identity=Identity("", parents)))
 
-    def _seal(self) -> str:
+    def _token_hash(self) -> str:
         import hashlib
 
         return hashlib.sha256(f"disk {self.token()}".encode()).hexdigest()[:32]

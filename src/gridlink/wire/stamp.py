@@ -23,8 +23,6 @@ class Stamp(Struct, frozen=True):
     identity: Identity
     seal: str = ""
     """A hash of the token, where machines share no folder. It is known before the identity is."""
-    crossing: str = ""
-    """As in the run's manifest."""
 
 
 def read(disk: Path) -> Stamp | None:
