@@ -16,6 +16,8 @@ without meeting, and use that hash.
 
 ## Copy or move
 
+The search that was chosen here has since given way to [a seal](sealed-folders.md).
+
 No byte tells them apart. These options were weighed, and only the last was built.
 
 | Option | Why not |

@@ -614,17 +614,17 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Kept means were copied before the puts](lines-08-kept-means-copied-first.md)
 - [Joins failed while a resumed run read its disk](lines-09-join-during-the-disk-check.md)
 - [Links that tests had left open hung `mpirun`](links-that-tests-left-open-hung-mpirun.md)
-- [A copy that got its original's old inode spoke for it (partly open)](links41-01-a-copy-with-its-originals-old-inode.md)
+- [A copy that got its original's old inode spoke for it](links41-01-a-copy-with-its-originals-old-inode.md)
 - [A backup whose steps were of an earlier job than its records could not go on](links41-02-a-backup-with-steps-of-an-earlier-job.md)
 - [A voter that was cut from another kept its seat](links41-03-a-tunnelled-voter-kept-its-seat.md)
 - [A spare replaced a machine before it had dug its tunnel](links41-04-a-spare-came-before-the-tunnel.md)
 - [A drain of the coordinator took the quorum while the other two voters were cut apart (partly open)](links43-01-a-drain-of-the-voter-that-joins-two-others.md)
 - [A backup that was made across two jobs of 0.6.0 could not go on (partly open)](links43-02-a-backup-of-0-6-0-across-jobs.md)
 - [A copy took over its original's earlier `--out`](links51-01-a-copy-took-its-originals-earlier-out.md)
-- [A copy of a run that had just been restored took its archive (partly open)](links51-02-a-copy-took-a-restored-runs-archive.md)
-- [A renamed run that is restored from an earlier backup is refused its archive (open)](links52-01-a-renamed-run-restored.md)
-- [Where machines share no folder, a copy of a run just restored takes its archive (open)](links52-02-a-copy-of-restored-machines.md)
-- [A run that is moved to another file system, and back under another name, becomes another run (open)](links52-03-moved-away-and-back.md)
+- [A copy of a run that had just been restored took its archive](links51-02-a-copy-took-a-restored-runs-archive.md)
+- [A renamed run that is restored from an earlier backup is refused its archive](links52-01-a-renamed-run-restored.md)
+- [Where machines share no folder, a copy of a run just restored takes its archive](links52-02-a-copy-of-restored-machines.md)
+- [A run that is moved to another file system, and back under another name, becomes another run](links52-03-moved-away-and-back.md)
 - [`conserve = "add"` dropped an integral that no cell could take](methods-01-add-drops-an-integral.md)
 - [A total became a flux by the wrong radius](methods-01-radius-of-the-model.md)
 - [Some directions turned the long way](methods-02-more-directions.md)
@@ -789,7 +789,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Both holders of a shard that died as a `--share` job stopped ended its chain](record5-02-holders-lost-as-a-shared-job-stops.md)
 - [A rewind left a tight cycle one put short of room](record5-03-less-room-after-a-rewind.md)
 - [An archiver with a plain and a lagged input cannot gain checkpoints at a job's end (open)](record6-01-a-lagged-archiver-gains-no-checkpoints.md)
-- [One disk's damaged stamp refuses every later job (open)](record6-a-damaged-stamp-refuses-every-job.md)
+- [One disk's damaged stamp refuses every later job](record6-a-damaged-stamp-refuses-every-job.md)
 - [A recorded rank without cells crashed at a repeated read](recording-01-rank-without-cells.md)
 - [A recording's label showed every component's env](recording-label-holds-env.md)
 - [After `recover`, a join was never answered](recover-gives-a-life-twice.md)
@@ -1102,7 +1102,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [`recover` from a voter that had missed a join lost a producer's steps](voters-18-recover-from-a-voter-that-missed-a-join.md)
 - [`recover` from a voter that was cut off went back without being asked](voters-19-recover-from-a-voter-that-was-cut-off.md)
 - [A voter that is lost while a sound one's seat changes hands takes the quorum with it](voters-20-a-loss-while-a-seat-changes-hands.md)
-- [Two leftover voters undid a restore in silence (partly open)](voters-21-two-leftover-voters-undid-a-restore.md)
+- [Two leftover voters undid a restore in silence](voters-21-two-leftover-voters-undid-a-restore.md)
 - [Servicing machines in turn left a seat empty](voters21-01-a-rolling-drain-left-a-seat-empty.md)
 - [A sound voter lost its seat to a machine that could not vote](voters21-02-a-seat-for-a-machine-that-cannot-vote.md)
 - [`recover` refused a whole voter if no broker had a copy](voters21-03-recover-needed-a-brokers-copy.md)

@@ -17,3 +17,5 @@ then passed, if only the first job had the option. But every first start that fo
 or service that keeps the option has the bug as before. Without such a word from the user, the two cases have the same bytes. It was not kept.
 
 **Tests.** `tests/launch/test_identity_apart.py`, and the expected failure in `tests/known_issues/test_lost_seeds.py`.
+
+**Later.** `broker --machines N` now [gives that number](../restored-disks.md#all-three-seeds-lose-their-disks). Without it, this stays a documented limit.

@@ -1,4 +1,4 @@
-# A copy that got its original's old inode spoke for it (partly open)
+# A copy that got its original's old inode spoke for it
 
 `links41/01`
 
@@ -26,3 +26,5 @@ file systems, and only if both numbers are known, so no live run's own folder is
 **Still open.** An NFS client is not told the generation, though its server may use an inode again. And a folder has none on record until this
 release has started it. The expected failure is in tests/known_issues/test_commands_and_backups.py. That for
 [the archive](a-copy-with-the-writers-inode-took-its-days.md) is in test_archives_out_of_reach.py.
+
+**Later.** The [seal](../sealed-folders.md) has ended what was left, on NFS and in folders of earlier releases too.

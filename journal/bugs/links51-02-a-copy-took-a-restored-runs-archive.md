@@ -1,4 +1,4 @@
-# A copy of a run that had just been restored took its archive (partly open)
+# A copy of a run that had just been restored took its archive
 
 `links51/02`
 
@@ -21,3 +21,5 @@ The same two folders result if a run is moved there and a copy is put in its old
 **Tests.** `test_nor_with_that_of_a_backup_that_is_restored_and_has_yet_to_start`, in tests/apps/test_archive_jobs.py, and
 `test_a_backup_that_is_restored_with_its_old_inode_is_the_original_of_its_copies`, in tests/launch/test_folders_name_their_run.py, and the test before it. All were seen to fail without the fix.
 What is left has an expected failure in tests/known_issues/test_copied_experiments.py.
+
+**Later.** With the [seal](../sealed-folders.md), any other folder of the run at the recorded path is the original.

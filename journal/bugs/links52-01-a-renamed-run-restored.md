@@ -1,4 +1,4 @@
-# A renamed run that is restored from an earlier backup is refused its archive (open)
+# A renamed run that is restored from an earlier backup is refused its archive
 
 `links52/01`
 
@@ -19,3 +19,5 @@ takes a run's archive in silence.
 
 **Test.** `test_a_renamed_run_is_restored_from_a_backup_that_has_its_old_name`, an expected failure in tests/known_issues/test_restored_folders.py.
 It passes if the generation is not heeded.
+
+**Later.** The folder still gets a new `run_id`, but archives and recordings now go by the [seal and the list of starts](../sealed-folders.md).

@@ -1,4 +1,4 @@
-# Where machines share no folder, a copy of a run just restored takes its archive (open)
+# Where machines share no folder, a copy of a run just restored takes its archive
 
 `links52/02`
 
@@ -16,3 +16,5 @@ is written anew under another name would then leave its run.
 **Remedy.** Run one job of the restored run before copying it. That was tried on real runs: the copy is then refused, and the run goes on.
 
 **Test.** `test_a_copy_of_a_machines_restored_folder_is_a_run_of_its_own`, an expected failure in tests/known_issues/test_restored_folders.py.
+
+**Later.** With the [seal](../sealed-folders.md), any other folder of the run at the recorded path is the original.

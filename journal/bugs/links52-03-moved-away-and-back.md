@@ -1,4 +1,4 @@
-# A run that is moved to another file system, and back under another name, becomes another run (open)
+# A run that is moved to another file system, and back under another name, becomes another run
 
 `links52/03`
 
@@ -15,3 +15,5 @@ the old name no longer helps, and it needs a new recording.
 
 **Test.** `test_a_run_comes_back_from_another_file_system_under_another_name`, an expected failure in tests/known_issues/test_restored_folders.py.
 It passes if the inode's generation is not heeded.
+
+**Later.** The folder still gets a new `run_id`, but archives and recordings now go by the [seal and the list of starts](../sealed-folders.md).

@@ -1,4 +1,4 @@
-# One disk's damaged stamp refuses every later job (open)
+# One disk's damaged stamp refuses every later job
 
 `record6/damaged-stamp`
 
@@ -14,3 +14,5 @@ such a broker.
 but the stamps also tell a start whether the folder is a copy, so each of those rules would have to do without one.
 
 **Test.** tests/known_issues/test_damaged_stamps.py.
+
+**Later.** The stamp now has [a digest and a copy](../restored-disks.md#a-damaged-stamp), and either file mends the other.

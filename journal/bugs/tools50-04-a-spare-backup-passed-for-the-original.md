@@ -18,3 +18,5 @@ inode started first and took the archive in silence, on local ext4. Running one 
 
 **Test.** `test_nor_is_such_a_copy_the_original_of_a_restored_backup`, in tests/launch/test_folders_name_their_run.py, seen to fail without the fix.
 The backup by 0.6.0 has an expected failure in tests/known_issues/test_restored_folders.py, which passes if the generation is recorded.
+
+**Later.** The [seal](../sealed-folders.md) has replaced the search for an original, and with it what was left of this.

@@ -1,4 +1,4 @@
-# Two leftover voters undid a restore in silence (partly open)
+# Two leftover voters undid a restore in silence
 
 `voters/21`
 
@@ -32,3 +32,5 @@ and came back, a second was drained, and the third has an old disk. That run mus
 **Test.** `test_two_voters_of_an_undone_job_leave_once_the_restore_is_plain`, in tests/launch/test_seats_change_hands.py, which was seen to
 fail without the fix, and `test_only_three_earlier_voters_prove_a_restore` in tests/cluster/test_seating.py. The rest has an expected failure in
 tests/known_issues/test_voters.py.
+
+**Later.** `adopt --restored` now [marks the restored voters](../restored-disks.md#leftover-voters-undid-a-restore). An unmarked restore stays a documented limit.
