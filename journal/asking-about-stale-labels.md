@@ -26,12 +26,15 @@ needed no word either. The first three were also tried cut, remapped and rewritt
 
 Each of these would otherwise have turned one of 0.7.0's right answers into a silent wrong one.
 
-- `ifthen`, `min`, `max` and comparisons count as several inputs. `ifthen -gtc,0 -timsum ice.nc snow.nc` has only a sum in its history, and a mean
+- `ifthen`, `min`, `max` and comparisons count as several inputs. `ifthen -gtc,0 -monsum ice.nc snow.nc` has only a sum in its history, and a mean
   snow depth would have passed for a total. So do NCO's arithmetic after CDO, and a file in which only some variables are labelled sums.
 - Counts and other units that are no amounts are asked about if the sum is likely theirs: they come first in the file, or nothing was merged.
   Asking about all of them was built first. It would have asked about ERA5's ice cover whenever that was merged with summed rain.
 - Bounded records that are labelled snapshots, and dated off their middle after a statistic of one input, stay means unasked. After a merge they are asked about.
 - Unlabelled means that CDO dated at their middles stay means. As snapshots, `setday,15 -monmean` would have moved by 1.5 days.
+
+That also asked about CMIP and ERA5 files under the usual mask `ifthen -gtc,0 -timsum`. A statistic over all times has one record, so it is now ignored in a series
+that was only masked, and never joined from parts.
 
 `--total x=1d` on daily records is taken as `record`, so a part of a day at a file's end is still left out.
 

@@ -33,7 +33,7 @@ Timed on 1,460 daily records of 720 x 1440 cells in four files (6 GB, in the pag
 
 That is 7 ms for a record, against 40 ms to read it for a put. The memory had 1.4 kB. Every rank makes the same check, as each reads the same sample.
 
-A put still looks at its masked cells. Only a file that is rewritten during the job can fail that, and the job then ends with an error.
+If a file is rewritten during the job and gains values under the mask, the job ends with an error before that put.
 
 **Runs of 0.7.0.** The plan was to ignore their notes. But if 0.7.0's other ranks had made the put, that would have gone on past a known wrong answer which 0.7.0 itself
 refused. `wire/upgrade/missed_values.py` reads them. With real 0.7.0 runs, a stand-in of one rank went on with its values unasked, and one of two ranks asked for a rewind or `--keep-mask`.
@@ -49,8 +49,18 @@ The stand-in notes the region in the run's folder, and each reader compares its 
 would miss readers that join late. A guest on a machine with a folder of its own works the region out from the stand-in's registered cells. The viewer is exempt, since its map
 always reaches past the region.
 
+## What testing changed
+
+| Fault | Fix | Rejected |
+| --- | --- | --- |
+| A guest on a separate machine got missing cells if the stand-in ran inside a script and took checkpoints. Nothing in the records showed that it was a stand-in | It declares `is_regional` to the coordinator before each join | Declaring after the join, with its role: a guest outside the region waits for no put, so it could read in between |
+| A file was rewritten during a job, and only a rank without unmasked cells saw its new values. The others made the put, and the next job went on | After reading a record whose file has changed, every rank checks all the masked cells. An unchanged file costs one `stat` for each record | Notes of the put, as in 0.7.0. Failing on any change of a file, since a file may grow |
+| A guest with `fill` got missing cells after the mask had widened unasked | The guests that the records remember count as readers, and so do those from before the edit with which the job began. Viewers do not | Counting only attached guests: every stop drops them, and a mask widens only after a stop |
+
+Random chains of `--for` jobs were then compared with the files' values. They had stand-ins of 1, 2 and 4 ranks with and without checkpoints, crashes, rewinds, lags,
+means, and archivers with and without `fill`. All 18 gave the right reads and archives.
+
 ## Left
 
-- A guest on such a separate machine is not refused if the stand-in both runs inside a script and takes checkpoints. Nothing in the records then shows that it is a stand-in.
-- Guests that fill are not considered when a mask widens.
-- With several ranks, a put can still count as made without the new values if a file is rewritten during the job. That job fails, but the next one does not ask for a rewind.
+- A guest is forgotten after two edits, after one edit and a job without it, or once many others have come and gone. If it attaches again after the mask has widened, it gets the new mask as any new reader does.
+- A guest that filled once, and never comes back, still makes one job ask for `--remask`.
