@@ -112,7 +112,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [HDF5 looped on a damaged heap of a global attribute](archive31-08-hdf5-looped-after-the-opening.md)
 - [Commands waited for brokers of another release that were still starting](archive31-lead-starting-brokers-of-another-release.md)
 - [A branch of a control that had just been moved took its valid days](archive41-01-a-branch-of-a-moved-control.md)
-- [A restore of machines that share no folder kept a guest's abandoned days (partly open)](archive41-02-a-restore-of-machines-apart-kept-abandoned-days.md)
+- [A restore of machines that share no folder kept a guest's abandoned days](archive41-02-a-restore-of-machines-apart-kept-abandoned-days.md)
 - [A forgotten start made a guest's valid days pass for abandoned](archive43-01-a-forgotten-start-moved-valid-days.md)
 - [The new reading of marks refused or hid good data](archive43-02-marks-that-took-too-much.md)
 - [After the upgrade, one old disk turns a guest away from its archive (partly open)](archive43-06-an-old-disk-after-the-upgrade.md)
@@ -214,7 +214,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Means that CDO had dated anew came early](clients40-04-means-dated-anew.md)
 - [A guest never found its spare totals](clients40-06-a-guests-spare-totals.md)
 - [One machine's old disk took valid days out of the archive and the recording](clients40-07-one-old-disk-took-back-valid-files.md)
-- [A backup from just after a move is restored as a copy (open)](clients40-09-a-backup-from-just-after-a-move.md)
+- [A backup from just after a move is restored as a copy](clients40-09-a-backup-from-just-after-a-move.md)
 - [A machine's old status took back valid days, or left abandoned ones](clients40-10-an-old-status-took-back-valid-days.md)
 - [A trial's abandoned days were written over a store's valid ones](clients40-11-abandoned-days-overwrote-a-store.md)
 - [A sum that went into a mask made the data a total](clients50-01-a-masks-sum-made-a-total.md)
@@ -946,7 +946,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A suspension of the job passed for its reader's stall](tools40-06-a-suspension-passed-for-a-stall.md)
 - [A drained broker stayed a mark keeper](tools40-lead-a-drained-broker-stays-a-mark-keeper.md)
 - [A chain of short jobs never replaced a lost voter](tools40-lead-short-jobs-keep-a-lost-voter.md)
-- [A copied experiment is refused its own copy of the archive (open)](tools50-01-a-copy-was-refused-its-own-archive.md)
+- [A copied experiment is refused its own copy of the archive](tools50-01-a-copy-was-refused-its-own-archive.md)
 - [A detached archiver's abandoned days stayed, where machines shared no folder](tools50-02-a-detached-archivers-days-stayed-apart.md)
 - [A guest's abandoned days stayed if its machine ran a plain broker](tools50-03-a-plain-broker-took-nothing-back.md)
 - [A spare copy with the freed inode passed for a restored run's original](tools50-04-a-spare-backup-passed-for-the-original.md)

@@ -10,6 +10,7 @@ import xarray
 from gridlink import ConfigError, Grid
 from gridlink.config.runfile import load
 from tests.apps import test_archiver_started_by_hand as by_hand
+from tests.apps.adoption import adopted
 from tests.apps.half_written import half_written
 from tests.apps.ocean import DAY, LAT, LON
 from tests.apps.test_archive import start_archiver
@@ -170,6 +171,6 @@ def test_a_file_that_was_compressed_is_not_taken_for_another_runs(start_run, tmp
         os.replace(small, file)
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
-    daily_job(run, range(2, 5), "--out", out, value=loss).result()
+    daily_job(adopted(run, out), range(2, 5), "--out", out, value=loss).result()
     assert means(out) == [0, 1, 2 + loss, 3 + loss, 4 + loss]
     assert means(out / "rewound") == [2, 3]
