@@ -27,6 +27,7 @@ def masked_later():
 
 _VALUES, _HALOED, _LAND = zeros(), zeros(6, 6), clear()
 _RESHAPED = zeros(24).reshape(SHAPE)
+_BARE, _LEVELS = zeros(6, 6), zeros(2, *SHAPE)
 
 OWN = {
     "np.ma.zeros": lambda: np.ma.zeros(SHAPE),
@@ -45,6 +46,8 @@ OWN = {
     "mask=land.copy()": lambda: np.ma.array(_VALUES, mask=_LAND.copy()),
     "a hard mask": lambda: np.ma.array(zeros(), mask=True, hard_mask=True),
     "a slice of values, mask=False": lambda: np.ma.array(_HALOED[1:-1], mask=False),
+    "a slice of values": lambda: np.ma.array(_BARE[1:-1]),
+    "a level of values": lambda: np.ma.asarray(_LEVELS[0]),
     "a slice of an array that is gone": lambda: masked(6, 6)[1:-1],
     ".copy()": lambda: masked().copy(),
     "a sum": lambda: masked() + masked(),

@@ -1,6 +1,7 @@
 """A get sets a mask only if it is the array's own, or is given beside the values."""
 
 import copy
+import gc
 import pickle
 
 import numpy as np
@@ -143,6 +144,43 @@ def test_a_frames_field_has_its_own_mask_but_does_not_lend_it(reader_of, kind):
     assert as_list(row) == as_list(field(2)[0])
 
 
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("made", ["np.ma.zeros", "mask=land.copy()", "a frame's field"])
+def test_what_was_computed_from_an_array_keeps_its_mask_while_views_follow(reader_of, kind, made):
+    reader = reader_of(kind, 4)
+    first = reader.get()
+    reader.fills(sst := OWN[made]() if made in OWN else first)
+    for _ in range(2):
+        results = [-sst, abs(sst), np.exp(sst), np.ma.exp(sst), sst.round()]
+        before = [*map(as_list, results)]
+        views, masks = [sst[:], sst.squeeze()], [sst.mask, np.ma.getmask(sst)]
+        reader.fills(sst)
+        assert [*map(as_list, results)] == before
+        assert [*map(as_list, views)] == [as_list(sst)] * 2
+        assert [each.tolist() for each in masks] == [sst.mask.tolist()] * 2
+
+
+def test_the_heap_is_not_searched_for_views_or_for_a_mask_that_stays(reader_of, monkeypatch):
+    reader = reader_of("direct", 4)
+    reader.get()
+    reader.fills(sst := np.ma.masked_all(SHAPE))
+    monkeypatch.delattr(gc, "get_referrers")
+    _views = sst[0], sst.mask
+    reader.fills(sst)
+    sst.mask, _result = field(3).mask, -sst
+    reader.fills(sst)
+
+
+def test_a_parent_that_the_collector_hides_is_not_taken_for_absent(reader_of):
+    reader, big = reader_of("direct", 2), np.ma.zeros((6, 6))
+    reader.get()
+    gc.freeze()
+    try:
+        reader.refuses(big[1:-1], "has no mask")
+    finally:
+        gc.unfreeze()
+
+
 def test_a_shared_mask_that_the_read_leaves_as_it_is_needs_no_word(reader_of):
     reader, land = reader_of("direct", 3), field(1).mask.copy()
     reader.fills(np.ma.array(np.zeros((6, 6)), mask=False)[1:-1])
@@ -189,4 +227,7 @@ def test_a_pair_holds_plain_values_and_booleans_of_any_library(reader_of):
     reader.fills((values, mask), np.ma.array(values, mask=mask))
     foreign = Tensor(values), Tensor(mask)
     foreign[1].values = mask
-    reader.fills(foreign, np.ma.array(foreign[0].values, mask=mask))
+    if np.from_dlpack(mask).flags.writeable:  # Before numpy 2.1, DLPack gives only read-only views.
+        reader.fills(foreign, np.ma.array(foreign[0].values, mask=mask))
+    else:
+        reader.refuses(foreign, "read-only")

@@ -51,8 +51,12 @@ def new_field(values: NDArray[Any], missing: NDArray[Any]) -> Field:
 
 
 def note_own_mask(array: Field) -> None:
-    """From now on a get may set this mask, whatever else comes to refer to it."""
-    vars(array)[_OWN_MASK] = ref(np.ma.getmask(array))
+    """From now on a get may set this mask, whatever else comes to refer to it.
+
+    The mask becomes a view. Later views then refer to its base, and do not add to its own count.
+    """
+    mask = np.ma.getmaskarray(array).view()
+    vars(array).update({"_mask": mask, _OWN_MASK: ref(mask)})
 
 
 def has_own_mask(array: Field) -> bool:

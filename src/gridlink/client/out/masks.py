@@ -4,6 +4,7 @@
 mask only if nothing else can reach it, which reference counts show. See journal/masks-in-out.md.
 """
 
+import gc
 from collections import Counter
 from typing import Any
 
@@ -21,16 +22,19 @@ def may_set_mask(name: str, array: Field, missing: NDArray[Any] | bool) -> bool:
     A mask that is found to be its own stays so, and views of it that are taken later follow it.
     """
     if has_own_mask(array):
+        _copy_mask_for_results(array, missing)
         return True
     if np.ma.getmask(array) is np.ma.nomask:
         if not _Graph(array).may_have_masked_parent():
             return True
         if np.any(missing):
+            if not _has_masked_relative(array):
+                return True
             raise UsageError(
                 f'out["{name}"] has no mask, and may be a view of another masked array, in which '
                 "this read's missing cells would stay unmasked. If it is, set big.mask = False, "
-                "and give a pair such as (big.data[1:-1], big.mask[1:-1]). If it is a view of a "
-                "plain array, make it with mask=False."
+                "and give a pair such as (big.data[1:-1], big.mask[1:-1]). If no other array is "
+                "to be masked, make this one with mask=False."
             )
     elif not _Graph(array).shares_mask():
         note_own_mask(array)
@@ -42,6 +46,35 @@ def may_set_mask(name: str, array: Field, missing: NDArray[Any] | bool) -> bool:
             "values and mask as a pair: (array.data, array.mask)."
         )
     return False
+
+
+def _copy_mask_for_results(array: Field, missing: NDArray[Any] | bool) -> None:
+    """Before the mask changes, give a copy to each array that was computed from this one.
+
+    numpy gives `-sst` and `np.exp(sst)` the very mask of `sst`, whereas `sst[0]` has a view of it.
+    """
+    mask = [np.ma.getmask(array)]
+    if is_unused(mask, 0, own_views=1) or (mask[0] == missing).all():
+        return
+    for other in _other_masked_arrays(array)[0]:
+        if vars(other).get("_mask") is mask[0] and not np.may_share_memory(other, array):
+            vars(other)["_mask"] = mask[0].copy()
+
+
+def _has_masked_relative(array: Field) -> bool:
+    """Whether another masked array has some of its values, or might."""
+    others, are_all = _other_masked_arrays(array)
+    return not are_all or any(np.shares_memory(other, array) for other in others)
+
+
+def _other_masked_arrays(array: Field) -> tuple[list[Field], bool]:
+    """Those of this process, and whether they are all. `gc.freeze` hides the ones made before it.
+
+    This search takes about 10 ms, so it is made only where reference counts leave a doubt.
+    """
+    found = gc.get_referrers(np.ma.MaskedArray, *np.ma.MaskedArray.__subclasses__(), type(array))
+    others = [e for e in found if issubclass(type(e), np.ma.MaskedArray) and e is not array]
+    return others, any(each is vars(np.ma) for each in found)  # That module is older than them all.
 
 
 class _Graph:
