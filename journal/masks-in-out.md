@@ -22,8 +22,26 @@ mark theirs too, so that a model meets the same answers there.
 Counts go through `wire/reuse.py`, which measures the interpreter's own references at import. The 41 arrays were judged 200 times each, so that
 the interpreter had specialised the code, with the same result under CPython 3.11 (numpy 2.0.2 and 2.4.6), 3.12 (2.0.2) and 3.14 (2.5.5).
 
-**What stays.** A mask that was found to be the array's own stays so. So `-sst`, taken after a get into `sst`, follows later gets, as it would follow an
-assignment. `np.ma.array(plain[1:-1])` has the same objects as a maskless `big[1:-1]`, and needs `mask=False`.
+## Where counts leave a doubt
+
+A mask that was found to be the array's own stays so. At first, `-sst`, taken after a get into `sst`, therefore followed later gets, and its masked
+NaN came unmasked. Of 47 numpy operations that were tried, those with new values and a shared mask (`-`, `+`, `abs`, `exp`, `round`, `isnan`) all hold the very mask
+object of `sst`. Slices and `sst.mask` hold views of it.
+
+| Option, when something else holds that object and the read changes it | Result |
+| --- | --- |
+| Refuse | It stops the ordinary loop `get; flux = -sst; put`, in which the last step's `flux` is still alive at the next get |
+| Give `sst` a new mask | Its rows, and a name for `np.ma.getmask(sst)`, stop following in silence |
+| Ask the collector for the masked arrays, and give a copy to those with other values | Chosen. Results keep their masks, and views and names follow |
+
+The search took 8 ms with xarray loaded. A get with no such holder pays one reference count, and one whose mask stays as it is pays a comparison. So that a kept row
+does not count as a holder, an own mask is made a view.
+
+The same search ends a needless refusal. `np.ma.array(plain[1:-1])` has the same objects as a maskless `big[1:-1]`, but no other masked array has its values.
+It is searched for once, at its first missing cell. After `gc.freeze` the search cannot see all arrays, so that array is refused as before.
+
+**What stays.** An array that is given `mask=sst.mask` after a get follows later gets. It asked to share, and may mean to follow. A slice such as `(-sst)[0]` has the
+same objects, and follows too. So does a result that `gc.freeze` has hidden.
 
 ## A date that lags
 
@@ -32,4 +50,10 @@ a held record looks the same. It is now refused if at least two puts came before
 from their second put on, so they are never refused by this. A put without a date ends the rule for that field, so that records which get sparser need
 `.drop_vars` no more often than before, but for that first put. A date that jumps back by half a year or more is a climatology's new year, and is judged as before.
 
-The count begins anew in each process, so a file that ends within a job's first two puts is noticed one put late, or not at all.
+**Across processes.** At first the check began anew in each process. The refusal then made the rank crash, its next life began at the last record, and that date
+never moved, so the stale record was put to the end of the run. It cannot be inferred from the first put, since a constant looks the same. So each rank keeps
+what it knows of each field whose date has moved in `dates/COMPONENT.RANK`, at every checkpoint and when its link ends. A later process takes up the entry of the put
+just before its own first one.
+
+A date that has not moved within one process is not kept: a state may carry the date of each job's restart file. Nor is an entry used after an edit of the period. The file
+is not synced, since a checkpoint must not wait for it. Without it, or more than eight checkpoints back, the check begins anew.

@@ -91,6 +91,53 @@ def test_the_first_put_past_the_end_of_a_file_is_refused_and_may_be_made_again(s
         assert link.next_time("out") == 4 * DAY
 
 
+def put_in_jobs(start_run, *jobs):
+    """Puts daily, from records of these days. Each job has a new link. Gives the refused day."""
+    run, day = start_run(run_file(read="max_behind = 999")), 0
+    for job in jobs:
+        with run.join("files", grid=grid_of(4)) as link:
+            for dated in job:
+                try:
+                    put_daily(link, day, np.datetime64("2030-01-01") + dated)
+                except UsageError:
+                    return day
+                day += 1
+    return None
+
+
+@pytest.mark.parametrize(
+    ("jobs", "refused_day"),
+    [
+        ([[0, 1, 2], [2, 2]], 3),
+        ([[0, 1], [2, 2, 2]], 3),
+        ([[0, 0, 2, 2], [2, 2, 2]], 5),
+        ([[0, 0, 2], [2, 4, 4]], None),
+        ([[0, 0], [2, 2, 2, 2, 2, 2]], None),
+        ([range(365), [0, 1, 2]], None),
+    ],
+    ids=["ends with a job", "ends at once", "held, and ends", "held", "restart files", "new year"],
+)
+def test_the_check_of_dates_goes_on_in_the_next_job(start_run, jobs, refused_day):
+    assert put_in_jobs(start_run, *jobs) == refused_day
+
+
+def test_a_restart_does_not_get_a_stale_record_past_the_check(start_run):
+    text = run_file(read="max_behind = 99")
+    run = start_run(
+        text.replace("[components.files]", '[components.files]\ncheckpoint_every = "2d"')
+    )
+    for begin in 0, 2, 2:
+        with (
+            pytest.raises(UsageError, match=r"dated 2030-01-03.* put is at 2030-01-04"),
+            run.join("files", grid=grid_of(4)) as link,
+        ):
+            assert link.restart_time == begin * DAY
+            for day in range(begin, 4):
+                if link.checkpoint_due(day * DAY):
+                    link.checkpoint(day * DAY)
+                put_daily(link, day, np.datetime64("2030-01-01") + min(day, 2))
+
+
 @pytest.mark.parametrize(
     "days",
     [[0, 0, 0, 0, 0], [0, 0, 2, 2, 4], [0, 1, 3, 3, 3], [*range(365), 0, 1, 2]],

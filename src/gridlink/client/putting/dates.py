@@ -1,9 +1,11 @@
 """The dates that a put's arrays carry, held to the times of the puts."""
 
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from gridlink.client.frame_axes import FRAME_TIME
 from gridlink.client.model_time import model_time
+from gridlink.client.putting.date_notes import DateNotes, Dates
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.calendars import date_at
 from gridlink.errors import UsageError
@@ -30,13 +32,15 @@ class DateCheck:
     that the model's file has ended, or lacks a record.
     """
 
-    def __init__(self, run: RunSpec) -> None:
-        self._run = run
-        self._last: dict[tuple[str, str], int] = {}
-        self._spacings: dict[tuple[str, str], list[int]] = {}
-        """Between the last four records, leaving out a climatology's jump to its start."""
-        self._on_time: dict[tuple[str, str], tuple[int, int] | None] = {}
-        """The first and last put, while every put has had its own time as its date."""
+    def __init__(self, run: RunSpec, notes: Path | None = None) -> None:
+        """With `notes`, the check goes on from where the rank's earlier processes left it."""
+        self._run, self._notes = run, DateNotes(notes)
+        self._known: dict[str, Dates] = {}
+        """By output and field."""
+
+    def save(self) -> None:
+        """Keep the dates that have moved. Any other may differ in the next job, and say nothing."""
+        self._notes.add({key: dates for key, dates in self._known.items() if any(dates.spacings)})
 
     def check(self, output: str, name: str, array: "xarray.DataArray", t: int, every: int) -> None:
         dates = [c for c in ("valid_time", "time", "time_counter") if c in array.coords]
@@ -48,27 +52,28 @@ class DateCheck:
             stamp = model_time(self._run, date.values[()])
         except UsageError:
             return  # A climatology's, in another calendar.
-        key = output, name
-        recent = self._spacings.get(key, [0, 0, 0])
-        step, spacing = abs(stamp - self._last.setdefault(key, stamp)), _spacing(*recent)
+        key = f"{output}.{name}"
+        known = self._known.get(key) or self._notes.before(key, t, every)
+        known = known or Dates(t, every, stamp, (0, 0, 0), on_time_since=t)
+        step, spacing = abs(stamp - known.stamp), _spacing(*known.spacings)
         allowed = step or spacing
         if not step and spacing >= _UNEVEN:
             allowed += min(spacing // 4, _MOST_LONGER)
-        on_time = self._on_time.get(key, (t, t))
-        if on_time and t > on_time[1] + every:  # A put between them had no date.
-            on_time = None
+        since = known.on_time_since
+        if t > known.put + every:  # A put between them had no date.
+            since = None
         lags = stamp < t and (not step or t - stamp < _YEAR // 2)  # Or a climatology begins again.
-        is_stale = lags and on_time and on_time[0] < on_time[1]
+        is_stale = lags and since is not None and since < known.put
         if is_stale or (allowed and not self._is_near(stamp, t, max(allowed, every))):
             raise UsageError(
                 f'field "{name}" is dated {self._date(stamp)}, but this put is at {self._date(t)}. '
                 "Select the record of that time, and check that its file reaches so far. If this "
                 f'record is meant, as where records get sparser, use .drop_vars("{dates[0]}").'
             )
-        self._last[key] = stamp
-        self._on_time[key] = (on_time[0], t) if on_time and stamp == t else None
+        spacings = known.spacings
         if step and (step < _YEAR // 2 or not spacing):
-            self._spacings[key] = [*recent, step][-3:]
+            spacings = *spacings[1:], step
+        self._known[key] = Dates(t, every, stamp, spacings, since if stamp == t else None)
 
     def _is_near(self, stamp: int, t: int, allowed: int) -> bool:
         if abs(stamp - t) < _YEAR // 2:

@@ -4,6 +4,7 @@ import re
 import sys
 from collections.abc import Hashable, Mapping
 from functools import cache, partial
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeGuard
 
 import numpy as np
@@ -41,12 +42,14 @@ def are_plain(fields: object) -> TypeGuard[Mapping[str, ArrayLike]]:
 class Labels:
     """One for each link. It remembers the coordinates that it has checked."""
 
-    def __init__(self, run: RunSpec, component: str, registration: Registration) -> None:
+    def __init__(
+        self, run: RunSpec, component: str, registration: Registration, notes: Path | None = None
+    ) -> None:
         self._outputs = run.components[component].outputs if component in run.components else {}
         shares = {name: registration.grids[output.grid] for name, output in self._outputs.items()}
         self._cells = {name: share.cells for name, share in shares.items()}
         self._vectors = {name: put_vectors(run, component, name) for name in shares}
-        self._dates = DateCheck(run)
+        self.dates = DateCheck(run, notes)
         self._arrangers = {name: Arranger(s.cells, s.places) for name, s in shares.items()}
         self._tiles = {
             name: cache(partial(axes_of, run, name, share.cells, share.places))
@@ -79,7 +82,7 @@ class Labels:
             )
         for name, values in fields.items():
             if (array := _as_data_array(values)) is not None:
-                self._dates.check(output, name, array, t, longest(self._outputs[output].every))
+                self.dates.check(output, name, array, t, longest(self._outputs[output].every))
         return {name: self._field(output, name, values) for name, values in fields.items()}
 
     def _field(self, output: str, name: str, values: Any) -> Any:
