@@ -20,8 +20,13 @@ A model that gives `rank=` may share its launcher with other programs, so an equ
 recorded rank, or `frame.budget` raises `DataLost`.
 
 **Older recordings** have no shares. A rank counts its own cells if it is alone, or if it owns all copies of each cell that it owns.
-Any other gets `DataLost` from `frame.budget`, and its frames as before. That includes replays on the recorded ranks, which 0.7.0 got right:
-only the deleted guesses could tell them from the wrong ones.
+Any other gets `DataLost` from `frame.budget`, and its frames as before.
+
+At first that included replays on the recorded ranks, which 0.7.0 got right. But 0.7.0 noted the cells that each rank owned, and two cases follow from those notes with no guess:
+
+- If the noted cells repeat none, as where a model gives its fold as halo, any rank that keeps to them counts its own. No two such ranks can share a cell.
+- Otherwise, if the launcher has started as many ranks as there are notes, a rank with a note's cells counts as it did in the run. Any other rank then refuses, even
+  one that shares no cell. It may have dropped the copy that counted, and the total would lack that cell.
 
 **Reads from `initial`** wait for no other rank, but their budgets need all ranks' cells. So their shares are written when the model asks
 for them, or at its first ordinary read.

@@ -1,11 +1,16 @@
 """A replay's budgets on a ring of 14 columns, of which the last two repeat the first two."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 import xarray
+import xxhash
 
 from gridlink import DataLost, Grid
 from gridlink.client.offline import recording_file
+from gridlink.plan import codec
+from gridlink.plan.registration import owned_cells
 from tests.runs.stories import pair, put
 from tests.runs.test_recording_is_faithful import tape
 from tests.runs.test_recording_of_own_corners import columns, first_frames, forget_received
@@ -97,6 +102,36 @@ def test_an_old_recording_gives_frames_and_refuses_only_a_doubtful_budget(story,
     assert frames[1].budget("x").received == pytest.approx((middle["x"] * RING.area[:, 3:9]).sum())
     assert [*replayed(tape, split())[0].budget("x")] == total
     assert [*replayed(tape, split(halo=(0, 13)), gives_rank=False)[0].budget("x")] == total
+
+
+def note_owners(tape, parts):
+    """Make it like a recording of 0.7.0, which noted the cells that each rank owned."""
+    forget_received(tape)
+    for rank, part in enumerate(parts):
+        owned = codec.encode(owned_cells([tape.replay(rank=rank, **part)._shares[""]]))
+        (tape.path / f"ocean/{rank}.{xxhash.xxh3_128_hexdigest(owned)}.owned").write_bytes(owned)
+
+
+@pytest.mark.parametrize("given", [list, on_the_ring], ids=["own corners", "whole grid"])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_a_recording_with_noted_owners_has_the_budgets_of_its_ranks_and_no_wrong_one(
+    story, tape, layout, given
+):
+    live = recorded(story, tape, same := given(LAYOUTS[layout]))
+    note_owners(tape, same)
+    assert np.allclose(budgets(replayed(tape, same, len(same), gives_rank=False)), live, 1e-14, 0)
+    for parts in map(given, [*LAYOUTS.values(), whole(range(2, 7), range(7, 14))]):
+        for processes in 0, len(parts):
+            with suppress(DataLost):
+                found = budgets(replayed(tape, parts, processes))
+                assert np.sum(found, 0) == pytest.approx(np.sum(live, 0), 1e-14)
+
+
+def test_noted_owners_that_repeat_no_cell_allow_any_ranks_with_the_same_halo(story, tape):
+    live = recorded(story, tape, parts := split(7, halo=(0, 13)))
+    note_owners(tape, parts)
+    found = budgets(replayed(tape, split(3, 9, halo=(0, 13))))
+    assert np.sum(found, 0) == pytest.approx(np.sum(live, 0), 1e-14)
 
 
 def test_one_without_corners_refuses_every_budget_of_several_ranks(story, tape, monkeypatch):

@@ -108,7 +108,8 @@ class Playback:
             shares = fractions | {name: counted.fraction(name) for name in counted}
         unfilled = self._unfilled(t, fields, fractions)
         budgets: Mapping[str, Budget]
-        budgets = from_storage(self.coupling, self._areas, unfilled, shares, sent)
+        areas = self.repeated.areas if self.repeated else self._areas
+        budgets = from_storage(self.coupling, areas, unfilled, shares, sent)
         if self.repeated:
             budgets = RecordedBudgets(self.repeated, t, budgets)
         if t >= self.coupling.first:  # It may begin before an edit.

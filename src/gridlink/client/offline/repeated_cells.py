@@ -17,9 +17,12 @@ from gridlink.client.offline.recording_file import Received, recorded_cells, rec
 from gridlink.config.coupling import Coupling
 from gridlink.errors import DataLost
 from gridlink.grids.arrays import Floats
+from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.plan.cell_query import BUDGET_RANK
-from gridlink.plan.registration import LocalCells
+from gridlink.plan.registration import LocalCells, owned_cells
+from gridlink.plan.weighting import budget_areas
+from gridlink.upgrade.owned_notes import noted_owners
 
 
 class Seat(NamedTuple):
@@ -42,9 +45,11 @@ class RepeatedCells:
     cells: int
     """The digest of the rank's cells."""
     can_count: bool
-    """Whether no other rank can own a copy of a cell that this one owns."""
+    """Whether it knows which of its cells count, with no recorded share."""
     is_alone: bool
     """Whether it owns a copy of every cell, and no other rank can own any."""
+    areas: Floats | None
+    """The areas by which its cells then count."""
 
     @classmethod
     def find(
@@ -65,7 +70,16 @@ class RepeatedCells:
         else:
             return None
         is_alone = bool(has_all and (can_count or seat.processes == 1))
-        return cls(root, coupling, seat, Received.digest(share), bool(can_count), is_alone)
+        owned = among = owned_cells([share])
+        if not is_alone and (owners := noted_owners(root / coupling.name)):
+            noted = Cells.merge(owners)
+            if not noted.repeats().any():  # Ranks that keep to these cells share none.
+                can_count |= np.isin(owned.index, noted.index).all()
+            elif seat.processes == len(owners):  # If any rank has other cells, that one refuses.
+                can_count = np.any([np.array_equal(owned.index, each.index) for each in owners])
+                among = noted
+        areas = budget_areas(coupling, share.among(among))
+        return cls(root, coupling, seat, Received.digest(share), bool(can_count), is_alone, areas)
 
     def received(self, t: int) -> dict[str, Floats] | None:
         """This rank's share of the recorded integrals, or None if it is to count its own cells."""
