@@ -154,6 +154,22 @@ def test_new_steps_on_edges_past_a_turn_need_the_users_word(run):
         np.testing.assert_allclose(link.get("in", 2, timeout=60)["x"].filled(0), 2)
 
 
+def test_a_refused_reader_does_not_get_further_by_starting_again(run):
+    def land():
+        return run.join("land", grid=gridlink.Grid.rectilinear(*PAST_A_TURN))
+
+    with land() as link:
+        link.get("in", 1, timeout=60)
+    with run.join("sun", grid=globe(8, 4)) as sun:
+        sun.put("out", 2, {"x": np.full((4, 8), 2.0)})
+    with land() as link:
+        with pytest.raises(gridlink.ConfigError, match="--keep-old-grid"):
+            link.get("in", 2, timeout=60)
+        keep_old_grid(run)
+        assert link.next_time("in") == 2
+        np.testing.assert_allclose(link.get("in", 2, timeout=60)["x"].filled(0), 2)
+
+
 def test_edges_past_a_turn_go_on_after_a_gain(run):
     read_air(run, [1, 2]), run.down()
     text = run.file.read_text()

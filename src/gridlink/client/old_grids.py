@@ -5,7 +5,10 @@ Such a run cannot be corrected, since its steps and restart files are on the wro
 
 import logging
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import cached_property
+
+import msgspec
 
 from gridlink.client.net.session import Session
 from gridlink.config.coupling import Coupling
@@ -18,6 +21,8 @@ log = logging.getLogger(__name__)
 
 _ACCEPTED = "keeps-old-grids"
 """This file in the run's folder records that the user has accepted the run's grids."""
+_LIMITS = "old-grid-limits.json"
+"""This one has the first put of each output that a rank on a wrong grid may not read."""
 
 
 def warn_of_old_grids(component: str, rank: int, grids: Mapping[str, Grid]) -> str:
@@ -56,7 +61,7 @@ class OldGridLimit:
 
     def check_get(self, coupling: Coupling, time: int) -> None:
         for part in () if self._is_lifted() else coupling.each_part():
-            first_unsaved = self._first_unsaved.get((part.producer, part.input.output), 0)
+            first_unsaved = self._first_unsaved.get(f"{part.producer}.{part.input.output}", 0)
             if part.window(time)[1] >= first_unsaved:
                 self._refuse()
 
@@ -67,16 +72,25 @@ class OldGridLimit:
         return not self._session.old_grid
 
     @cached_property
-    def _first_unsaved(self) -> dict[tuple[str, str], int]:
-        """By producer and output, the first put that any rank lacked at the first check."""
+    def _first_unsaved(self) -> dict[str, int]:
+        """By output, the first put that any rank lacked when a reader of the run first checked.
+
+        That is recorded, since producers go on, and each restart would otherwise read further.
+        """
         from gridlink.client import admin
 
-        found: dict[tuple[str, str], int] = {}
+        found: dict[str, int] = {}
         for rank in admin.status(self._folder, self._session.patience).ranks:
             for output, time in rank.outputs.items():
-                key = rank.component, output
+                key = f"{rank.component}.{output}"
                 found[key] = min(time, found.get(key, time))
-        return found
+        file, recorded = self._folder.path / _LIMITS, {}
+        with suppress(OSError, msgspec.DecodeError):
+            recorded = msgspec.json.decode(file.read_bytes(), type=dict[str, int])
+        if found.keys() - recorded.keys():
+            with suppress(OSError):  # A full disk must not keep saved steps from being read.
+                write_whole(file, msgspec.json.encode(found | recorded), 0o666)
+        return {key: min(time, recorded.get(key, time)) for key, time in found.items()}
 
     def _refuse(self) -> None:
         raise ConfigError(
