@@ -78,6 +78,7 @@ def reader_of(story, tape, tmp_path):
         return Reader(EverySecondRead(link) if kind == "between" else link)
 
     assert GRID.shape == SHAPE
+    gc.unfreeze()  # An earlier test may have run a command in this process, which freezes it.
     return reader
 
 
@@ -186,6 +187,14 @@ def test_a_shared_mask_that_the_read_leaves_as_it_is_needs_no_word(reader_of):
     reader.fills(np.ma.array(np.zeros((6, 6)), mask=False)[1:-1])
     reader.fills(sst := np.ma.array(np.zeros(SHAPE), mask=land))
     reader.refuses(sst, "shares its mask")
+
+
+def test_an_array_with_no_mask_yet_may_have_a_named_row(reader_of):
+    reader, sst = reader_of("direct", 2), np.ma.zeros(SHAPE)
+    reader.get()
+    north = sst[-1]
+    reader.fills(sst)
+    assert as_list(north) == as_list(field(1)[-1])
 
 
 def test_a_mask_that_numpy_has_replaced_is_examined_again(reader_of):

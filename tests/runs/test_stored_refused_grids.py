@@ -19,6 +19,8 @@ def unpacked(place, **options):
 
 def test_the_next_job_gets_the_frames_that_0_3_0_gave(tmp_path):
     unpacked(tmp_path)
+    done = job(tmp_path, 4)
+    assert done.returncode == 1 and "--keep-old-grid" in done.stdout + done.stderr
     done = job(tmp_path, 4, "--keep-old-grid")
     assert done.returncode == 0, done.stdout + done.stderr
     for name in (f"{model}-{day}.npy" for model in NAMED | IN_CODE for day in (2, 3)):
