@@ -7,7 +7,9 @@ import struct
 from contextlib import suppress
 
 import psutil
+import pytest
 
+from gridlink import UsageError
 from gridlink.wire import messages as m
 from gridlink.wire.channel import Channel
 from tests.harness import wait_until
@@ -68,11 +70,15 @@ def test_after_a_power_cut_a_get_of_one_input_is_not_starved_by_the_cursor_of_an
         link.abort()
     run.up()
     ocean, air, viewer = links = join_all()
-    waiting = Pending(read, viewer, 120)
-    Pending(put, air, *range(20, 130, 10)).result()
-    put(ocean, *range(20, 130, 10))
-    waiting.result()
-    read(viewer, 120, input="air")
+    with pytest.raises(UsageError, match="would skip the read"):
+        viewer.get("ocean", 120)
+    first = {name: viewer.next_time(name) for name in ("ocean", "air")}
+    for t in range(0, 130, 10):
+        for name, producer in (("air", air), ("ocean", ocean)):
+            if t >= 20:
+                Pending(put, producer, t).result()
+            if t >= first[name]:
+                read(viewer, t, input=name)
     for link in links:
         link.close()
 
