@@ -51,6 +51,30 @@ step found that the loser failed with a plain `FileNotFoundError`. Its launcher 
 
 A launcher that restarts its broker in place passes on the folder's number. Without that, a lost node's restart would oust its own heir.
 
+### A cached name
+
+That check of the name was not enough. With two FUSE mounts of one folder, each caching names and attributes for 60 s as an NFS client does,
+the old broker confirmed 100 of 100 appends after the takeover. Any whose record came after the heir's reading would be lost, if Slurm had
+given up the nodes of both holders while they lived on.
+
+| Option | Verdict |
+| --- | --- |
+| Rewind whenever Slurm gives a node up | It would end the job of every run that does not rewind, and do nothing for the next job |
+| Let the heir wait until the caches have expired | Safety would rest on a clock, and on a mount option |
+| Keep a second link, and let the old broker count the links | `cp -al` of a live run would stop its brokers |
+| Mark the file by its execute bit | So would `chmod -R 755` |
+| **Make the file read-only before linking it** | Built. The same trial confirmed no append |
+
+A client caches a name, but a write outdates what it knows of the file itself. In Linux's NFS client, `nfs_writeback_update_inode` takes the
+attributes from the reply or marks them invalid, and `nfs_getattr` then asks the server. So the check that follows each append sees the mode,
+with no further call. The look for a later heir opens a folder, which `nfs_lookup_verify_inode` revalidates unless the mount has `nocto`.
+The digests' writer now asks for the mode too. That should cost NFSv4 a round trip for each of its synced writes, and was not measured.
+
+It also ends a loss on file systems without links. An heir that crashed just after renaming its draft left copies that counted, while the old
+broker went on appending to the originals.
+
+### Edits and copies
+
 An edit of the run file empties the disks before any broker starts, so it takes over those in doubt itself.
 
 A link changes a file's change time, by which a restored backup is recognised. So the heir renews the dates of files that were not copies.
@@ -68,8 +92,8 @@ has that, and loses an acknowledged put without a rewind (`no_rewind`).
 | Both are only silent otherwise | Status 75 after `timeouts.lost` |
 
 The last row is a loss against 0.7.0, which went on once the locks were free. Going on was considered, since the check after each append stops
-the old holders. But an NFS client may answer that check from its cache for up to a minute, and forcing a fresh answer would cost each put a
-round trip. The loss is small at a real centre: Lustre frees a dead node's locks after 150 s, and NFSv4 after 90 s, while `lost` is 60 s.
+the old holders. But that rests on how each file system caches, and none of those in question has been tried.
+The loss is small at a real centre: Lustre frees a dead node's locks after 150 s, and NFSv4 after 90 s, while `lost` is 60 s.
 
 A free lock remains a hint. It lets ranks double up, or a rewind begin, before `lost` has passed. Neither needs the broker to be dead.
 
@@ -92,5 +116,6 @@ script holds. That adds no step to a job's start.
 
 ## What is not fenced
 
-- Slurm's word that a node is down is taken for its death. If its brokers live on, only the check after each write stops them.
+- Slurm's word that a node is down is taken for its death. If its brokers live on, the checks after each write stop them from confirming
+  anything on disk. NFS mounted with `nocto`, or a file system that caches names and keeps no modes, can delay that.
 - The etcd member in `data/NAME/etcd/` stays where it is. It belongs on a local disk.

@@ -8,6 +8,7 @@ import sys
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -261,6 +262,52 @@ def test_a_replaced_broker_can_confirm_no_write_and_remove_nothing(old):
         old.remove("s", [1])
     marks.write("s", Mark(1, 1, 9, 1), True)
     assert last_record(path)[0] == 1 and read_marks(heirs.newest(path)) == {"s": Mark(1, 1, 0, 1)}
+
+
+@pytest.mark.usefixtures("file_system")
+def test_a_replaced_broker_confirms_no_append_though_its_node_has_cached_the_name(old, monkeypatch):
+    """An NFS client keeps a name for a minute, but asks for a file's status after each write."""
+    (file,) = old.path.glob("*.shard")
+    real_stat = os.stat
+    with file.open("rb") as cached:
+
+        def stat_by_cached_name(path, **options):
+            return os.fstat(cached.fileno()) if path == str(file) else real_stat(path, **options)
+
+        monkeypatch.setattr(os, "stat", stat_by_cached_name)
+        append(old, 1, 1)
+        takeover.take_over(old.path)
+        with pytest.raises(OSError):
+            append(old, 1, 2)
+
+
+def test_an_heir_that_copies_and_then_crashes_has_every_confirmed_write(old, monkeypatch):
+    """Its copy of the log is then the one that counts, and does not grow."""
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(os, "link", Mock(side_effect=PermissionError))
+        patch.setattr(os, "replace", Mock(side_effect=KeyboardInterrupt))
+        takeover.take_over(old.path)
+    assert heirs.newest_number(old.path) == 1 and last_record(old.path) == (1, 0)
+    with pytest.raises(OSError):
+        append(old, 1, 1)
+
+
+def test_a_disk_whose_files_have_no_modes_is_taken_over_by_their_names(old, monkeypatch):
+    monkeypatch.setattr(os, "chmod", Mock(side_effect=OSError(errno.EOPNOTSUPP, "Not supported")))
+    assert takeover.take_over(old.path) == 1 and last_record(old.path) == (1, 0)
+    with pytest.raises(OSError):
+        append(old, 1, 1)
+
+
+@pytest.mark.parametrize("code", [errno.ENOSPC, errno.EDQUOT])
+def test_a_full_disk_is_taken_over_once_it_has_room(old, monkeypatch, code):
+    MarkFiles(old).write("s", Mark(1, 1, 0, 1), True)
+    with monkeypatch.context() as patch, pytest.raises(ConfigError, match="Make room"):
+        patch.setattr(os, "fsync", Mock(side_effect=OSError(code, os.strerror(code))))
+        takeover.take_over(old.path)
+    takeover.take_over(old.path)
+    assert last_record(old.path) == (1, 0)
+    assert read_marks(heirs.newest(old.path)) == {"s": Mark(1, 1, 0, 1)}
 
 
 STEPS = [(os, "listdir"), (os, "link"), (os, "replace"), (os, "fsync"), (Path, "rename")]

@@ -148,15 +148,20 @@ def test_the_digest_is_written_while_the_piece_lands_and_again_in_a_next_file(ne
     assert holder.feed(b"" if next_file else frame[-1:]) == [m.Stored(7)]
 
 
-@pytest.mark.parametrize("fault", [0, errno.ENOENT, errno.EBADF])
-def test_a_writer_s_thread_serves_a_socket_and_a_file(tmp_path, fault):
+@pytest.mark.parametrize(
+    ("fault", "is_taken_over"),
+    [(0, False), (errno.ENOENT, False), (errno.ENOENT, True), (errno.EBADF, False)],
+)
+def test_a_writer_s_thread_serves_a_socket_and_a_file(tmp_path, fault, is_taken_over):
     holder, path, long = Holder(writes=True), tmp_path / "log", Body.of(os.urandom(5 << 20))
     writer, (ours, theirs) = holder.writer, socket.socketpair()
     path.touch()
     with ours, theirs, path.open("rb" if fault == errno.EBADF else "wb") as file:
         writer.resume(file.fileno(), bytes(path), 1 << 20)
         holder.line.native.connect(ours.fileno(), writer.epoll)
-        if fault == errno.ENOENT:
+        if is_taken_over:
+            path.chmod(0o400)
+        elif fault == errno.ENOENT:
             path.rename(tmp_path / "moved"), path.touch()
         (thread := threading.Thread(target=writer.run, daemon=True)).start()
         theirs.settimeout(PATIENCE)

@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import shutil
+import stat
 import threading
 import time
 from collections import deque
@@ -87,10 +88,12 @@ class _OpenFile:
     size: int = 0
 
     def is_in_place(self) -> bool:
+        """Whether it still has its name, and no heir has made it read-only."""
         try:
-            return os.path.samestat(self.status, os.stat(self.path))
+            found = os.stat(self.path)
         except FileNotFoundError:
             return False
+        return os.path.samestat(self.status, found) and bool(found.st_mode & stat.S_IWUSR)
 
 
 class FolderDisk:

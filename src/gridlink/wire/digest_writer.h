@@ -85,7 +85,7 @@ static void end_write(Writer *self, size_t size, int error) {
     pthread_mutex_unlock(&self->answering);
 }
 
-/* Gives `errno`, which is ENOENT if the file is no longer in its place. It was opened with O_DSYNC. */
+/* Gives `errno`, which is ENOENT if the file has moved, or an heir has made it read-only. It was opened with O_DSYNC. */
 static int write_record(const Log *log, const char *record, size_t size) {
     for (size_t done = 0; done < size;) {
         ssize_t count = pwrite(log->file, record + done, size - done, log->end + done);
@@ -95,9 +95,10 @@ static int write_record(const Log *log, const char *record, size_t size) {
         done += Py_MAX(count, 0);
     }
     struct statx own, named; /* Once a file's times have been asked for, Linux makes its next write change the inode. */
-    if (statx(log->file, "", AT_EMPTY_PATH, STATX_INO, &own) || statx(AT_FDCWD, log->path, 0, STATX_INO, &named)) return errno;
+    if (statx(log->file, "", AT_EMPTY_PATH, STATX_INO | STATX_MODE, &own)) return errno;
+    if (statx(AT_FDCWD, log->path, 0, STATX_INO, &named)) return errno;
     bool same_device = own.stx_dev_major == named.stx_dev_major && own.stx_dev_minor == named.stx_dev_minor;
-    return same_device && own.stx_ino == named.stx_ino ? 0 : ENOENT;
+    return same_device && own.stx_ino == named.stx_ino && own.stx_mode & S_IWUSR ? 0 : ENOENT;
 }
 
 /* Serves its own lines until there is something to write. False once there never will be. */

@@ -4,11 +4,13 @@ The heir never writes where its predecessor can. It links the predecessor's file
 its own. That is safe because those files are only appended to, and each process begins new ones.
 
 The takeover also stops the predecessor from acknowledging any more. After it has made a file, a
-broker looks for a later heir. After an append, it checks that the file still has its old name. So
-the heir first makes its draft, and removes the old names before it reads anything. A network file
-system may answer those checks from its cache, so the protocol does not rest on them alone.
+broker looks for a later heir. After an append, it checks that the file is still writable, and has
+its old name. So the heir first makes its draft. Before it reads a file, it makes that read-only and
+removes its old name. The mode is for NFS, whose clients cache a name for a minute, but fetch a
+file's status after a write. The name is for file systems that keep no modes.
 """
 
+import errno
 import os
 import shutil
 from contextlib import suppress
@@ -17,18 +19,21 @@ from pathlib import Path
 from gridlink.broker.storage import ack_mark, kept_records
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_file, sync_folder, write_whole
+from gridlink.util.full_disk import FULL
 from gridlink.util.own_files import PRIVATE
 from gridlink.wire import heirs
 
 _APPENDED = ".shard", ".digests"
 _ABANDONED = ".abandoned"
+_NO_MODES = errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS
+"""What a file system that keeps no modes may answer."""
 
 
 def take_over(disk: Path, after: int = 0) -> int:
     """Move the steps of `data/NAME` to a new heir's folder, and give that folder's number.
 
     The number is above `after`. A crash at any point leaves the steps whole in the newest folder.
-    Raises `ConfigError` if a later heir takes the disk meanwhile.
+    Raises `ConfigError` if the disk is full, or a later heir takes it meanwhile.
     """
     number = max(after, heirs.claimed_number(disk)) + 1
     try:
@@ -39,6 +44,13 @@ def take_over(disk: Path, after: int = 0) -> int:
     except FileNotFoundError:
         if heirs.claimed_number(disk) <= number:
             raise
+    except OSError as error:
+        if error.errno not in FULL:
+            raise
+        raise ConfigError(
+            f"{disk} cannot be taken over from its last broker: {error.strerror}. Its steps are "
+            "safe. Make room there without removing any of the run's files, and start again."
+        ) from None
     raise ConfigError(f"Another broker is taking {disk} over.")
 
 
@@ -107,9 +119,18 @@ def _link_appended_files(source: Path, draft: Path) -> set[str]:
     return held
 
 
-def _link(file: Path, name: Path) -> bool:
-    """Give the file another name, or else copy it there. False if it has been removed."""
+def _make_read_only(file: Path) -> None:
     try:
+        file.chmod(0o400)
+    except OSError as error:
+        if error.errno not in _NO_MODES:
+            raise
+
+
+def _link(file: Path, name: Path) -> bool:
+    """Make the file read-only, and link or else copy it to `name`. False if it has been removed."""
+    try:
+        _make_read_only(file)
         try:
             os.link(file, name)
         except OSError:  # Some file systems have no links, or none between folders.

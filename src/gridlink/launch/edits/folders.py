@@ -56,6 +56,7 @@ def move_file(file: Path, folder: Path) -> None:
     except OSError as error:
         if error.errno != errno.EXDEV:
             raise
+        (folder / file.name).unlink(missing_ok=True)  # A crash may have left a read-only copy.
         sync_file(Path(shutil.copy(file, folder)))
         sync_folder(folder)
         file.unlink()
