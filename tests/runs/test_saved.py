@@ -191,7 +191,8 @@ def test_synced_puts_survive_the_crash_of_every_broker(story, durability):
     run.kill_broker("b0", "b1", "b2")
     run.up()
     ocean, air = run.link("ocean"), run.link("air")
-    read(air, 20, 30, 40)
+    assert air.next_time("ocean") in (10, 20)  # The disks may not know that the last get returned.
+    read(air, *range(air.next_time("ocean"), 50, 10))
     exchange(ocean, air, 50)
 
 

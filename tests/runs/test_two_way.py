@@ -59,6 +59,10 @@ def test_a_rank_killed_after_its_get_may_repeat_it_or_go_on(coupled, loss, first
     run.link("air").abort()
     air = run.link("air")
     put(air, 40)
+    if loss == "its broker" and first > air.next_time("ocean"):  # Its receipt may be lost too.
+        with pytest.raises(gridlink.UsageError, match="would skip the read at t=30"):
+            air.get("ocean", first)
+        first = 30
     read(air, *range(first, 50, 10))
     exchange(ocean, air, 50)
 
