@@ -37,6 +37,7 @@ begins, because that call may wait for credit from a reader that waits for the w
 | Let the coordinator lift the edge when it finds a cycle | Not built. It takes seconds, and cannot see a wait in MPI |
 | A replay that did not wait, and differs | Its get first raised the mismatch at once. That would have broken models that catch it at the receipt. Now only a get that fails in a cycle does |
 | A get that is refused | It first vouched too. The simulator's first dense seed found the mixed read |
+| A vouch in a synced shard | It was at first answered unsynced. In a harsh seed a power cut took it, while the rank lived on and never said it again, so the edge stood for ever. The model's power cuts end every rank, and had missed that |
 | A close right after a mismatch | It vouches for nothing: that is how a model exits |
 
 ## Launches

@@ -1,6 +1,7 @@
 """The edge of a restarted model, while its brokers fail. The referee checks every read."""
 
 import pytest
+from msgspec.structs import replace
 
 from gridlink.broker.exchange.route_sender import Availability
 from gridlink.broker.state.rank_state import RankState
@@ -11,7 +12,7 @@ from tests.simulator import faults
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.mutations import around
 from tests.simulator.scenario import Scenario, component
-from tests.simulator.scripting import after, after_each, expect, holding
+from tests.simulator.scripting import after, after_each, expect, holding, waiting_in_mpi
 from tests.simulator.test_large_runs import listen
 from tests.simulator.test_subscriptions import coordinator
 from tests.simulator.world import World
@@ -123,6 +124,23 @@ def test_a_held_rank_whose_answer_is_late_is_in_no_deadlock():
         world.finish()
 
     World(scenario(max_behind=1), seed=0).play(script)
+
+
+def test_a_rank_that_outlives_a_power_cut_need_not_vouch_again():
+    def script(world):
+        world.start()
+        after_each(world, (FIRST, "put", RAGGED), (SECOND, "put", RAGGED - 1), pause=True)
+        sleep(1)
+        world.ranks[FIRST].kill(), world.ranks[SECOND].kill()
+        with waiting_in_mpi(world, FIRST, "put", RAGGED) as replayed:
+            world.start_rank(FIRST)
+            expect(lambda: replayed), sleep(3)
+            faults.power_cut(world, 0.1, spare_ranks=True)
+        world.finish()
+
+    synced = scenario()
+    synced.run = replace(synced.run, durability="disk")
+    World(synced, seed=0).play(script)
 
 
 def test_a_run_without_restarts_says_nothing_of_an_edge():
