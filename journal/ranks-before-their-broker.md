@@ -20,6 +20,10 @@ the machines share, an early rank took the shard of whichever broker had posted 
 A rank waits until `run.json` is 10 s old. Every launcher writes that file just before it starts a broker. A wrong clock only shortens the wait
 or gives it its full length. Guests do not wait, since they often run on a login node.
 
+At first a guest took its host's shard too. In a chain of two jobs, guests on two login nodes left two shards, each with its files and
+holders, for the rest of the run. Containers and other batch jobs bring a new host name each time, so nothing bounded that. A guest
+whose machine has no broker therefore takes some broker's shard, as it did before.
+
 A broker's default name is its host's, so the shard is usually that broker's own. For a broker with another name, the placer goes by the host on
 its card. The wait is still worth having: under Slurm, a shard with a broker's name follows its ranks to other nodes in the next job, and one with
 a host's name does not.

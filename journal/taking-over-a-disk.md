@@ -109,7 +109,10 @@ index is a mapped file.
 
 An exclusive connection never looks for others' changes, so an old first node that had lost its lock would write over the next job's records. The
 seed's heir therefore replaces both files by copies. The old broker also makes no commit once its disk has an heir, or it could win the next election.
-Commands that open a stopped run's store still use the mapped index, from one process.
+
+At first, the checks before a job's start still opened the store itself, before the takeover. Closing it empties the log, under an old seed that
+may go on writing there. They now read a scratch copy. A command that writes a stopped run's records, as `rewind` does, takes them over if any
+broker is in doubt, and opens them exclusively. Only an edit's draft, which is a new file, and brokers that share one host use the mapped index.
 
 No mount option shows that BeeGFS keeps its locks on one node. So the step that tries the networks also has the last node look at a lock that the job's
 script holds. That adds no step to a job's start.

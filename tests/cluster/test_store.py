@@ -13,7 +13,7 @@ import pytest
 
 from gridlink.cluster.store.etcd_store import EtcdStore
 from gridlink.cluster.store.interface import MAX_WRITES, StoreUnavailable
-from gridlink.cluster.store.sqlite_store import SqliteStore, take_over
+from gridlink.cluster.store.sqlite_store import SqliteStore, open_copy, take_over
 from gridlink.errors import ConfigError
 from tests.cluster.seeds import alive, eventually, lone_etcd
 
@@ -87,7 +87,7 @@ def test_racing_swaps_each_count_once(open_store):
 
 WRITER = """
 import sys
-from gridlink.cluster.store.sqlite_store import SqliteStore, take_over
+from gridlink.cluster.store.sqlite_store import SqliteStore
 store = SqliteStore(sys.argv[1])
 for count in range(1, 1_000_000):
     store.swap("unset", None, {"count": b"%d" % count, "ballast": bytes([count % 256]) * 200_000})
@@ -139,6 +139,14 @@ def test_an_exclusive_store_maps_no_file_and_any_store_reads_what_it_left(tmp_pa
         maps = Path(f"/proc/{store._worker._process.pid}/maps").read_text()
         assert (f"{path}-shm" in maps) != exclusive
         store._dismiss()  # As in a crash, the commit stays in the log.
+
+
+def test_a_copy_of_a_linked_store_has_the_commits_in_its_log(tmp_path):
+    (link := tmp_path / "keys.sqlite").symlink_to(tmp_path / "elsewhere")
+    with contextlib.closing(SqliteStore(link)) as store:
+        assert store.swap("key", None, {"key": b"1"})
+        with open_copy(link) as copy:
+            assert copy.read_all() == {"key": b"1"}
 
 
 def test_a_store_that_was_taken_over_changes_nothing_of_its_heir_s(tmp_path):

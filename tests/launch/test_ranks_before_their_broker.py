@@ -96,6 +96,16 @@ def test_ranks_on_other_hosts_than_a_shared_folder_s_brokers_take_no_broker_s_sh
         assert discovery.RunLocator.of_rank(run.folder, manifest, "air", 0).shard() == shard
 
 
+def test_guests_on_hosts_without_brokers_add_no_shards(start_run, monkeypatch):
+    """A shard is kept for the whole run, and each guest may come from a new host."""
+    run = start_run(pair())
+    manifest = replace(run.folder.manifest(), local=[])
+    for host in "login1", "3f9c2a7b11d0":
+        monkeypatch.setattr(socket, "gethostname", lambda host=host: host)
+        locator = discovery.RunLocator.of_rank(run.folder, manifest, "notebook", 0)
+        assert locator.shard() in run.folder.brokers()
+
+
 def test_a_run_whose_ranks_were_given_the_shard_remote_goes_on(start_run, monkeypatch):
     """Earlier releases gave that name to all ranks that had found no broker."""
     run = start_run(pair())

@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import count
 from pathlib import Path
 from unittest.mock import Mock
@@ -19,6 +19,7 @@ from gridlink.broker.storage import takeover
 from gridlink.broker.storage.ack_mark import MarkFiles, read_marks
 from gridlink.broker.storage.own_disk import OwnDisk
 from gridlink.broker.storage.shard_file import Record, encode, read_log
+from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.config.runfile import load
 from gridlink.errors import ConfigError
 from gridlink.launch.broker_config import local_config
@@ -183,6 +184,39 @@ def goes_on_at(run, time):
 
 def test_a_rewind_finds_an_heir_s_steps(inherited):
     assert cli("rewind", "--dir", inherited.dir, "--to", 20).returncode == 0
+    goes_on_at(inherited, 20)
+
+
+@pytest.fixture
+def lost_seed(inherited):
+    """The store of a seed that has missed the stop. Its last commit is only in the log."""
+    (inherited.dir / "locks/b0.lock").write_text("It did not hear of the stop.")
+    lose_lock(inherited, "b0")
+    with closing(SqliteStore(inherited.folder.store_file, exclusive=True)) as store:
+        assert store.swap("old", None, {"old": b"1"})
+        yield store
+
+
+def test_a_start_leaves_the_records_as_they_are_until_it_takes_them_over(inherited, lost_seed):
+    """The seed that has lost its lock would go on writing to a log that had been emptied."""
+    lost_seed._dismiss()  # That frees the lock.
+    (inherited.dir / "cluster.sqlite-shm").unlink(missing_ok=True)
+
+    def records():
+        return {file.name: file.read_bytes() for file in inherited.dir.glob("cluster.sqlite*")}
+
+    before = records()
+    carry_over(inherited.spec, inherited.folder, new_cells=False)
+    assert records() == before and before["cluster.sqlite-wal"]
+
+
+def test_a_lost_seed_cannot_undo_a_rewind(inherited, lost_seed):
+    before = lost_seed.get("run")
+    (inherited.dir / "cluster.sqlite-shm").unlink(missing_ok=True)
+    assert cli("rewind", "--dir", inherited.dir, "--to", 20).returncode == 0
+    assert not (inherited.dir / "cluster.sqlite-shm").exists()
+    assert lost_seed.swap("run", before, {"run": before})
+    lost_seed.close()
     goes_on_at(inherited, 20)
 
 

@@ -1,11 +1,11 @@
 """Before anything in a folder is changed: is all of it this run's, and this run's alone?"""
 
-from contextlib import closing, suppress
+from contextlib import suppress
 
 import msgspec
 
 from gridlink.cluster.store.interface import StoreUnavailable
-from gridlink.cluster.store.sqlite_store import SqliteStore
+from gridlink.cluster.store.sqlite_store import open_copy
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
 from gridlink.wire.folder import RunFolder
@@ -42,7 +42,7 @@ def _recorded_run(folder: RunFolder) -> str:
     """Nothing while brokers run, since their coordinator has judged already."""
     has_store = folder.store_file.exists() and folder.store_file.stat().st_size
     if has_store and not locks.running(folder):
-        with closing(SqliteStore(folder.store_file)) as store, suppress(StoreUnavailable):
+        with open_copy(folder.store_file) as store, suppress(StoreUnavailable):
             if record := store.get("run"):
                 return msgspec.msgpack.decode(record, type=RunRecord).identity.run
     return ""

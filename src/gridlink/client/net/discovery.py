@@ -126,6 +126,7 @@ class RunLocator:
     manifest: RunManifest
     home: str = ""
     """The name of its own machine's broker."""
+    is_guest: bool = False
 
     @classmethod
     def of_rank(
@@ -140,8 +141,8 @@ class RunLocator:
             home = manifest.local[(before + rank) % total * len(manifest.local) // total]
         if manifest.local and (card := folder.card(home)):
             _refuse_other_host(folder, card)
-        locator = cls(folder, manifest, home)
-        if component in manifest.run.components:  # A guest often runs where no broker does.
+        locator = cls(folder, manifest, home, is_guest=component not in manifest.run.components)
+        if not locator.is_guest:  # A guest often runs where no broker does.
             with suppress(OSError):
                 locator._await_broker()
         return locator
@@ -160,8 +161,13 @@ class RunLocator:
 
         It has the name of the machine's broker, or else that of the host. The coordinator moves a
         host's shard to that host when a broker starts there.
+
+        A guest takes another broker's shard instead. Shards are never removed, and every guest may
+        come from a new host.
         """
         self.home_card()
+        if self.is_guest and not self.home and (names := self.folder.brokers()):
+            return names[os.getpid() % len(names)]
         return self.home or re.sub(r"[^\w.-]|^[.-]|^$", "_", socket.gethostname(), flags=re.ASCII)
 
     def home_card(self) -> BrokerInfo | None:

@@ -7,13 +7,15 @@ session of its own, which a signal to the broker or to its process group does no
 
 import marshal
 import os
+import shutil
 import socket
 import subprocess
 import sys
 import threading
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any, cast
 
 from gridlink.cluster.store import sqlite_worker
@@ -25,18 +27,44 @@ TIMEOUT = 10.0
 """Seconds for one call: long enough for a sync on a disk that is busy with a checkpoint."""
 
 
+def files_of(path: Path) -> dict[str, Path]:
+    """The store's log, if any, and its file, by the names that a copy must give them.
+
+    If `path` is a link, SQLite keeps the log beside its target.
+    """
+    files = {path.name + end: Path(f"{path.resolve()}{end}") for end in ("-wal", "")}
+    return {name: file for name, file in files.items() if file.exists()}
+
+
 def take_over(path: Path) -> None:
     """Replace the store's files by copies, which a process that has them open cannot reach.
 
     Call this once the last user `is_replaced`. It may still finish one call meanwhile.
     """
-    path = path.resolve()
-    files = [file for file in (path.with_name(f"{path.name}-wal"), path) if file.exists()]
+    files = [*files_of(path).values()]
     contents: list[bytes] = []
     while (latest := [file.read_bytes() for file in files]) != contents:
         contents = latest
     for file, content in zip(files, contents, strict=True):
         write_whole(file, content)
+    Path(f"{path.resolve()}-shm").unlink(missing_ok=True)
+
+
+@contextmanager
+def open_copy(path: Path) -> Iterator["SqliteStore"]:
+    """Open a scratch copy of a store, for reading. Errors name the original.
+
+    Merely opening and closing the original would empty its log, to which a broker that has lost
+    its lock may still be writing.
+    """
+    with TemporaryDirectory() as scratch:
+        for name, file in files_of(path).items():
+            shutil.copyfile(file, Path(scratch, name))
+        try:
+            with closing(SqliteStore(Path(scratch, path.name))) as store:
+                yield store
+        except (ConfigError, StoreUnavailable) as error:
+            raise type(error)(str(error).replace(scratch, str(path.parent))) from None
 
 
 class _Worker:

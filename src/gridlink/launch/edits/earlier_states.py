@@ -7,6 +7,7 @@ one of its cuts begins there too, and makes the edit again.
 from collections.abc import Iterable
 
 from gridlink.broker.storage.takeover import take_over
+from gridlink.cluster.store.sqlite_store import files_of
 from gridlink.config.spec import EarlierState, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import map_digests
@@ -73,9 +74,9 @@ def copy_records(stored_run: StoredRun) -> None:
     folder = stored_run.folder
     folders.remove((place := _place(folder, stored_run.edits)).path)
     make_folder(place.path, PRIVATE)
-    store = folder.store_file
-    for file in store, *folder.path.glob(f"{store.name}-wal"), folder.manifest_file:
-        write_whole(place.path / file.name, file.read_bytes())
+    files = files_of(folder.store_file) | {folder.manifest_file.name: folder.manifest_file}
+    for name, file in files.items():
+        write_whole(place.path / name, file.read_bytes())
     map_digests.copy(folder, place)
 
 

@@ -6,13 +6,13 @@ be taken for another's. So the store has the run as the last edit left it, too.
 
 import logging
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
 
 from gridlink.cluster.store.interface import StoreUnavailable
-from gridlink.cluster.store.sqlite_store import SqliteStore
+from gridlink.cluster.store.sqlite_store import open_copy
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
 from gridlink.launch import locks
@@ -50,7 +50,7 @@ def mend_manifest(folder: RunFolder) -> None:
     if locks.running(folder):
         return
     manifest = folder.manifest()
-    with closing(SqliteStore(folder.store_file)) as store, suppress(StoreUnavailable):
+    with open_copy(folder.store_file) as store, suppress(StoreUnavailable):
         if (run := stored_run_spec(folder, store.get)).edits != manifest.run.edits:
             log.warning("%s was from before the last edit, and is mended.", folder.manifest_file)
             folder.write_manifest(replace(manifest, run=run))

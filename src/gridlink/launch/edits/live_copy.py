@@ -31,7 +31,7 @@ def reconcile(folder: RunFolder) -> None:
     """Only at a copy's first start. In the run itself, what is missing might yet be put back."""
     if locks.running(folder) or folder.is_half_edited():
         return
-    if not was_copied(folder, folder.store_file):  # Opening the store would renew its date.
+    if not was_copied(folder, folder.store_file):
         return
     require_own(folder)
     try:

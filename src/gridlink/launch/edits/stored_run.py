@@ -1,11 +1,9 @@
 """What a stopped run has left in its folder: the coordinator's records, and each shard's state."""
 
-import shutil
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from functools import cache, partial
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 import msgspec
 from msgspec.structs import replace
@@ -25,7 +23,7 @@ from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import Ranks
 from gridlink.cluster.rewinding import Gap, cuts_with
 from gridlink.cluster.store.interface import StoreUnavailable
-from gridlink.cluster.store.sqlite_store import SqliteStore
+from gridlink.cluster.store.sqlite_store import SqliteStore, open_copy, take_over
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import own_program
@@ -35,6 +33,7 @@ from gridlink.errors import ConfigError, DataLost
 from gridlink.launch import map_digests
 from gridlink.launch.edits.last_edit import stored_run_spec
 from gridlink.launch.edits.made_reads import Had, pass_back
+from gridlink.launch.liveness import may_still_write
 from gridlink.plan import codec
 from gridlink.plan.footprint import footprint, is_sound
 from gridlink.plan.registration import Registration, has_same_cells
@@ -64,14 +63,11 @@ class StoredRun:
     def __init__(self, folder: RunFolder) -> None:
         """It changes nothing in the folder, as even reading the store there would."""
         self.folder = folder
-        with TemporaryDirectory() as scratch:
-            for file in folder.path.glob(f"{folder.store_file.name}*"):
-                shutil.copy(file, scratch)
-            try:
-                with closing(SqliteStore(RunFolder(scratch).store_file)) as store:
-                    records = store.read_all()
-            except (ConfigError, StoreUnavailable) as error:
-                raise ConfigError(str(error).replace(scratch, str(folder.path))) from None
+        try:
+            with open_copy(folder.store_file) as store:
+                records = store.read_all()
+        except StoreUnavailable as error:
+            raise ConfigError(str(error)) from None
         self.ballot = records.get(LEADER)
         self.has_had_brokers = any(key.startswith("broker/") for key in records)
         """False for the records that an edit has made, until their first start."""
@@ -271,7 +267,9 @@ class StoredRun:
         if not (records := self._mended | rewound):
             return
         writes = {key: msgspec.msgpack.encode(record) for key, record in records.items()}
-        with closing(SqliteStore(self.folder.store_file)) as store:
+        if any(may_still_write(self.folder, name) for name in self.folder.brokers()):
+            take_over(self.folder.store_file)
+        with closing(SqliteStore(self.folder.store_file, exclusive=True)) as store:
             if not store.swap(LEADER, self.ballot, writes):
                 raise ConfigError(f"A broker is using {self.folder.store_file}. Stop it first.")
 
