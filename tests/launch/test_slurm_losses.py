@@ -161,14 +161,16 @@ def test_spares_replace_both_holders_of_a_synced_shard(at_step_6, submit):  # no
     assert all(reads(run, name).count(3) == 1 for name in ("ocean", "atmosphere"))
 
 
-def test_holders_that_may_still_take_puts_are_left_to_the_next_job(at_step_6, submit):  # noqa: F811
-    """Their locks are free, and the run does not rewind by itself."""
+@pytest.mark.parametrize("fault", [cut_off, lose])
+def test_holders_that_may_still_take_puts_are_left_to_the_next_job(at_step_6, submit, fault):  # noqa: F811
+    """Their locks are free, whether they live or not, and the run does not rewind by itself."""
     run = at_step_6(lost="8s")
-    steer = SETTLED + PAIRS + cut_off("$(pairs | grep -vm1 node1)") + said("Submitted batch job 2")
+    steer = SETTLED + PAIRS + fault("$(pairs | grep -vm1 node1)") + said("Submitted batch job 2")
     submit(run, nodes=4, spares=1, steer=f"{steer} {GIVEN_UP} rm hold-*").result()
     assert "may only be cut off" in output(run) and "takes its place" not in output(run)
     assert "All components finished" in (run.path / "slurm-2.out").read_text()
-    assert all(sorted({*reads(run, name)}) == EVERY_STEP for name in ("ocean", "atmosphere"))
+    for made in (reads(run, name, rank) for name in ("ocean", "atmosphere") for rank in range(4)):
+        assert sorted({*made}) == EVERY_STEP and made.count(3) == 1
     assert len([*run.dir.glob("data/*/heir-1")]) >= 2
 
 
@@ -252,7 +254,8 @@ def test_puts_that_cannot_be_replayed_outlive_both_their_holders(start_run, subm
     submit(run, nodes=4, spares=2, steer=steer).result()
     assert all(reads(run, "viewer", rank)[:4] == [0, 1, 2, 3] for rank in range(4))
     assert "node2, that no spare can replace: ocean has no checkpoint_every" in output(run)
-    assert "Submitted batch job 2" in output(run) and "DataLost" not in output(run)
+    assert "Submitted batch job 2" in output(run)
+    assert not any("DataLost" in file.read_text() for file in run.path.glob("slurm-*.out"))
     assert "starts again" not in output(run)
 
 
