@@ -48,6 +48,9 @@ live. But then a rank that puts and dies before a slow peer has first joined wou
 So the coordinator counts *launches*, and the lives of one launch need no proof of each other. A first launch withholds nothing, and sends no message.
 An earlier life enters a launch by answering a question, not by having a connection, so no timeout decides anything (`dead_survivor`).
 
+A supervisor's restart ends a launch. That was at first read only from the component's count of restarts, which a supervisor on one machine does
+not raise. So a rank that had never joined entered the old launch, if it came first. The coordinator now also asks whether the launch's lives were replaced.
+
 At a job's start each shard reports for its ranks that have yet to join. If all stopped level, nothing is owed, and the edge is gone after one
 round of reports. That is usually over before the first put. A long replay changes the coordinator's record only from the edge on.
 

@@ -295,8 +295,12 @@ rank, second_value, joins_first = int(os.environ["GRIDLINK_RANK"]), float(sys.ar
 is_second = Path("crashed").exists()
 if rank == 1 and not is_second and joins_first == "False":
     signal.pause()
+if rank == 0 and is_second and joins_first == "False":
+    await_(Path("rejoined").exists)
 with gridlink.join("ocean", grid=grid, cells=grid.index[rank : rank + 1]) as link:
     values = {"x": np.full((1, 2), second_value if is_second else 1.0)}
+    if is_second:
+        Path("rejoined").touch()
     if rank == 1 and not is_second:
         Path("joined").touch()
         signal.pause()

@@ -120,10 +120,16 @@ class Edges:
         elif (
             not launch
             or rank in launch.ranks
+            or self._is_replaced(component, launch, lives)
             or (launch.number, launch.restarts, launch.fence) != now
         ):
             self._begin(component, record.launch + 1)
         self._add(component, {rank})
+
+    def _is_replaced(self, component: str, launch: Launch, lives: list[int]) -> bool:
+        """Whether a supervisor has restarted the model. It replaces all ranks, so any one tells."""
+        rank = next(iter(launch.ranks), None)
+        return rank is not None and self._view.was_replaced(component, rank, lives[rank])
 
     def hear(self, report: m.VouchingReport, is_current: Callable[[m.RankVouching], bool]) -> None:
         """`is_current` says whether the registry, too, takes a rank's life to be as reported."""
