@@ -17,7 +17,7 @@ bring a globe's rivers to a region's rim.
 
 The reports are those of the changeover of weights, and so are their rules: each is told again to a new coordinator, and counts only
 under its own fence. `protocol/changeover.m` has no rule for the search. It only puts off planning, or refuses all gets, which that model
-already allows.
+already allows. tests/simulator/test_strays_search.py strikes at each of its messages with a crash, a pause, a power cut and a new coordinator.
 
 Until the search is over no shard subscribes, and the input counts as reaching every producer shard. So no producer releases a step. That
 is what lets `"nearest"` be no edit before the first plan. It has to be: a refused job stops with its producers at uneven steps, where no
@@ -29,16 +29,28 @@ A source is lost by the lesser of two areas: what lies on masked targets, and wh
 grids. The second spares masked copies of a column or a fold, whose originals may be in another shard, and maps that deliver their strays.
 The allowance is a rim of 2e-4°, but at most a quarter of the cell, so that a lost cell of a metre is still found.
 
-Many models give land to no rank. A rank that has the whole grid therefore registers the masked cells of one run of the grid. A run that an
-earlier release stored keeps its registrations, and ranks with only their own corners know no other cells. In both cases only the masked
-cells that some rank has are searched.
+Many models give land to no rank. A rank that has the whole grid therefore registers the masked cells of one run of the grid.
+
+At first that left three silent losses: registrations that an earlier release stored, ranks with only their own corners, and land with blank
+corners. All three record the grid's shape, so the cells that no rank describes can be counted. Footprints cannot count them, since they
+leave out masked cells, and readers may repeat cells. So one shard gathers all registrations, and only if cells are missing does it ask for
+all sources. A rectilinear grid's edges say where the missing cells lie. On other grids they may lie anywhere, so any source that does not
+arrive whole is a loss. That asks one word of a regional grid with such gaps, and of a stored run whose ranks list part of a grid with no
+mask. Their registrations are those of the wrong use.
+
+A mesh with no land cells is the case that cannot be told. The 7,153 cells of the MPAS ocean at 240 km have no mask and no gap in their
+indices, and cover 70% of the globe. So has a stereographic grid of Antarctica, which covers 6%. From a global source, both pass unasked.
+A mesh of one basin would be registered with the same bytes whether its rim is a coast or an open boundary.
 
 The archiver's `--region` masks the cells round a region of a curved grid. We first missed that, and it would have been refused.
 
 For `conserve`, [the earlier attempt](bugs/methods-08-conserve-after-a-runoff-map.md) was dropped because it refused sloppy maps, whose errors
 at a coast are the same numbers as strays. They now need one word. The allowance for edges drawn as great circles stays. It is wide on
-coarse grids: by our estimate about a tenth of a 7° source beside 15° targets. Second-order maps are not searched, since slopes move weight between
-sources, and we know of no tool that puts strays into one.
+coarse grids: by our estimate about a tenth of a 7° source beside 15° targets. Slopes move weight between sources, so a second-order
+map is judged by its targets: slopes add nothing to a row's sum. Such maps were at first not searched, though the rule of 3% had covered them.
+
+Maps by ESMF (five methods, seven pairs of published grids), CDO 2.1.1 (five operators, three pairs) and TempestRemap (one) were tried with
+`conserve`. None of the 65 was asked for `strays`.
 
 A stand-in that throws its reads away is asked too. If it were not, a model that took its place on the same grid would never be.
 

@@ -1,5 +1,10 @@
 """The search for strays as the brokers make it, driven in one process."""
 
+from contextlib import nullcontext
+
+import pytest
+
+from gridlink import ConfigError
 from gridlink.config.spec import ComponentSpec
 from gridlink.grids.cells import Cells
 from gridlink.plan import loss_search as search
@@ -10,21 +15,19 @@ from gridlink.plan.registration import register
 from tests.plan.exchange import Side, carried, dealt
 
 
-def refusal(coupling, source, target, cells=None, halos=None):
+def refusal(coupling, source, target, cells=None, halos=None, searched=("",)):
     """What the ranks with these cells would be told. Each is in a shard of its own.
 
     Unless the cells are given, it is checked that several splits and `gridlink check` agree.
+    With nothing `searched`, the ranks register what those of 0.7.0 did.
     """
     if not may_lose(coupling):
         return ""
     if cells is None:
         splits = dealt(target, 1), dealt(target, 3), dealt(target, 3, 1)
         found = [refusal(coupling, source, target, each) for each in splits]
-        targets = search.Targets.split(
-            coupling, target.cells().unmasked(), target.cells().take(~target.mask.ravel())
-        )
-        suspects = search.suspects(coupling, targets, source.cells())
-        found.append(search.refusal(coupling, suspects, targets.unmasked))
+        with pytest.raises(ConfigError) if found[0] else nullcontext():
+            search.refuse_losses(coupling, source.cells(), target.cells())
         assert len({*map(bool, found)}) == 1
         return found[0]
     producer = ComponentSpec(ranks=2, outputs={"out": coupling.output})
@@ -32,7 +35,7 @@ def refusal(coupling, source, target, cells=None, halos=None):
     spec = ComponentSpec(ranks=len(cells), inputs={"in": coupling.input})
     grids = target if isinstance(target, list) else [target] * len(cells)
     ranks = {
-        rank: carried(register(spec, {"": grid}, {"": own}, {"": halo}, rank, searched=[""]))
+        rank: carried(register(spec, {"": grid}, {"": own}, {"": halo}, rank, searched=searched))
         for rank, (grid, own, halo) in enumerate(
             zip(grids, cells, halos or [None] * len(cells), strict=True)
         )
@@ -52,4 +55,11 @@ def refusal(coupling, source, target, cells=None, halos=None):
         fellows = search.Targets.of(coupling, {each: ranks[each] for each in around})
         return search.refusal(coupling, found, fellows.unmasked)
 
-    return max(map(of_shard, ranks))
+    def of_unseen(rank):
+        whole = search.Targets.of(coupling, ranks)
+        if not search.may_lack_cells(coupling, {rank: ranks[rank]}, is_first=rank == 0):
+            return ""
+        is_whole = not len(search.unseen_cells(whole))
+        return "" if is_whole else search.refusal_of_unseen(coupling, whole, source.cells())
+
+    return max(of_shard(rank) or of_unseen(rank) for rank in ranks)

@@ -10,6 +10,7 @@ from gridlink import ConfigError, Grid
 from gridlink.config.runfile import parse
 from gridlink.config.spec import FieldSpec
 from gridlink.plan.vectors_and_totals import why_no_shares
+from gridlink.regrid import mapfile
 from gridlink.regrid.export import write_map
 from tests.plan.exchange import Exchange, globe
 from tests.plan.losses import refusal
@@ -133,6 +134,24 @@ def test_a_map_that_moves_nothing_needs_no_word(tmp_path, method, dtype):
             file["S"][:] = file["S"][:].astype(dtype)
         made = coupling("scale", fields={"f": FieldSpec()}, weights=str(path))
         assert not refusal(made, globe(50, 35), target)
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_second_order_map_is_refused_only_if_it_moves_flux(tmp_path, moves):
+    is_land = np.tile(np.arange(6) > 0, (40, 1))
+    is_land[0, 0] = True
+    land = Grid.rectilinear(np.arange(7) / 10, np.linspace(0, 1, 41), is_land)
+    sea = Grid.rectilinear([0.1, 0.13, 0.35, 0.8], [0, 0.33, 1])
+    strays = np.inf if moves else 0
+    write_map(path := tmp_path / "map.nc", "conservative", land.cells(), sea.cells(), 1, strays)
+    with netCDF4.Dataset(path, "a") as file:  # A slope takes from one source what it gives another.
+        first, second = np.flatnonzero(file["row"][:] == 3)[:2]
+        file["S"][first] += 0.1
+        file["S"][second] -= 0.1
+    assert mapfile.needs_negatives(path)
+    made = coupling("scale", fields={"f": FieldSpec()}, weights=str(path), normalize="cell")
+    found = refusal(made, land, sea)
+    assert re.search("of target cell 0.*Remove `conserve`", found) if moves else not found
 
 
 def test_one_stray_on_a_coarse_sea_is_refused(tmp_path):

@@ -13,6 +13,7 @@ from tests.plan.losses import refusal
 TOTAL = {"f": FieldSpec(extensive=True)}
 IS_SEA = np.random.default_rng(0).random((12, 24)) < 0.7
 LOST = '"f" is extensive, and '
+UNSEEN = "may fall on cells of b that no rank has described"
 
 
 def as_polygons(grid, mask):
@@ -63,6 +64,46 @@ def test_land_that_no_rank_has_is_found():
         assert LOST in refusal(couple(TOTAL), globe(17, 9), target, cells)
 
 
+def test_land_that_an_earlier_release_registered_on_no_rank_is_found():
+    cells = np.array_split(np.flatnonzero(IS_SEA), 3)
+    for target in globe(24, 12, IS_SEA), tripolar(IS_SEA):
+        assert UNSEEN in refusal(couple(TOTAL), globe(17, 9), target, cells, searched=())
+        assert not refusal(couple(TOTAL), target, target, cells, searched=())
+
+
+def test_the_rim_of_a_rectilinear_region_is_told_from_land_that_is_on_no_rank():
+    region = Grid.rectilinear(15 * np.arange(5), [0, 15, 30], [[1, 1, 1, 1], [1, 1, 0, 1]])
+    is_source = np.ones((12, 24), bool)
+    is_source[7, 2] = False
+    cells = [np.flatnonzero(region.mask)]
+    assert not refusal(couple(TOTAL), globe(24, 12, is_source), region, cells, searched=())
+    assert "100% of cell 170" in refusal(couple(TOTAL), globe(24, 12), region, cells, searched=())
+
+
+def own_corners(cells, size):
+    lon, lat = (each.reshape(-1, 4) for each in tripolar_corners())
+    return [Grid.polygons(lon[own], lat[own], cells=own, shape=(size,)) for own in cells]
+
+
+def test_land_that_ranks_with_their_own_corners_leave_out_is_found():
+    cells = np.array_split(np.flatnonzero(IS_SEA), 3)
+    assert UNSEEN in refusal(couple(TOTAL), globe(17, 9), own_corners(cells, 288), cells)
+    assert not refusal(couple(TOTAL), tripolar(IS_SEA), own_corners(cells, 288), cells)
+
+
+def test_ranks_whose_own_corners_make_up_a_whole_region_need_no_word():
+    cells = np.array_split(np.arange(96), 3)
+    assert not refusal(couple(TOTAL), globe(17, 9), own_corners(cells, 96), cells)
+
+
+def test_land_with_blank_corners_is_found():
+    is_sea = np.arange(288).reshape(12, 24) != 200
+    corners = (np.where(is_sea[..., None], each, 0) for each in tripolar_corners())
+    target = Grid.polygons(*corners, is_sea)
+    assert "100% of cell 200 of a may fall" in refusal(couple(TOTAL), tripolar(), target)
+    assert not refusal(couple(TOTAL), tripolar(is_sea), target)
+
+
 @pytest.mark.parametrize("polygons", [False, True])
 def test_a_masked_copy_of_another_shards_cell_loses_nothing(polygons):
     mask = np.tile(np.arange(26) < 24, (12, 1))
@@ -85,7 +126,11 @@ def test_ranks_with_their_own_corners_may_mask_their_halos_and_leave_land_blank(
         )
         for own, halo in zip(cells, halos, strict=True)
     ]
-    assert bool(refusal(couple(TOTAL), globe(17, 9), grids, cells, halos)) == has_land
+    assert (
+        bool(refusal(couple(TOTAL), tripolar(~is_blank.reshape(12, 24)), grids, cells, halos))
+        == has_land
+    )
+    assert LOST in refusal(couple(TOTAL), tripolar(), grids, cells, halos)
 
 
 @pytest.mark.parametrize("maker", ["", "CDO"])

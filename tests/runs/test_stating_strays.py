@@ -69,6 +69,31 @@ def test_every_rank_is_refused_and_then_gets_the_saved_steps_with_no_edit(story,
             sea[0].get("in", 2, timeout=60)
 
 
+@pytest.mark.parametrize("size", [2, 4], ids=["a whole region", "land left out"])
+def test_ranks_with_their_own_corners_are_asked_if_they_leave_cells_out(story, size):
+    def join_with_own_corners(run):
+        lon, lat = SEA.cells().corner_degrees()
+        land, sea = [], []
+        for r in 0, 1:
+            own = gridlink.Grid.polygons(
+                lon[[r]], lat[[r]], cells=[r], shape=(size,), parallels=True
+            )
+            land.append(run.link("land", r, f"b{r}", grid=LAND, cells=[2 * r, 2 * r + 1]))
+            sea.append(run.link("sea", r, f"b{r}", grid=own, cells=[r]))
+        return land, sea
+
+    land, sea = join_with_own_corners(run := story(TEXT))
+    for link in land:
+        put(link, 0)
+    if size == 4:
+        for link in sea:
+            with pytest.raises(ConfigError, match=REMEDY):
+                link.get("in", 0, timeout=60)
+        stop(run, *land, *sea)
+        land, sea = join_with_own_corners(edit(run, TEXT + 'strays = "nearest"').up())
+    assert sum(link.get("in", 0, timeout=60)["q"].sum() for link in sea) == pytest.approx(size)
+
+
 def test_nearest_is_an_edit_once_a_read_has_been_made(story):
     run = story(TEXT + 'strays = "drop"')
     land, sea = join(run)

@@ -3,8 +3,12 @@
 A source that lies on a masked target may still arrive whole, since that target may be a copy of an
 unmasked one in another shard. So a shard first finds suspects by itself. Only if it has any does it
 need the cells of the shards around them.
+
+That finds nothing on land whose corners no rank has given. If there may be such land, one shard
+also looks at both grids whole: `may_lack_cells`, `unseen_cells`, `refusal_of_unseen`.
 """
 
+import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -14,14 +18,21 @@ from msgspec import structs
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.grids import polygons
-from gridlink.grids.arrays import Floats, Ints, locate, sums
+from gridlink.grids.arrays import Bools, Floats, Ints, locate, sums
 from gridlink.grids.cells import Cells
 from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.plan.cell_query import Query, target_shares
 from gridlink.plan.footprint import COARSE, Footprint, expand
-from gridlink.plan.losses.question import deleted_flux, lost_total, may_lose, totals_of
+from gridlink.plan.losses.question import (
+    deleted_flux,
+    lost_total,
+    may_lose,
+    overfilled_cell,
+    totals_of,
+)
 from gridlink.plan.registration import LocalCells, Registration, owned_cells, squeeze
 from gridlink.regrid.strays import uncovered
+from gridlink.regrid.weights import weights
 
 _ROWS = 4 * COARSE
 """Of the bins by which sources are asked for."""
@@ -44,8 +55,7 @@ class Targets(NamedTuple):
     @classmethod
     def split(cls, coupling: Coupling, unmasked: Cells, masked: Cells) -> "Targets":
         """A cell that the input's map masks counts as masked."""
-        if not masked.rectilinear:  # Corners on land may be left blank.
-            masked = masked.take(polygons.faults(masked.lon, masked.lat) == 0)
+        masked = masked.take(~_is_blank(masked))
         masked = structs.replace(masked, mask=np.ones(len(masked), bool))
         if path := coupling.input.weights:
             from gridlink.regrid import mapfile
@@ -64,6 +74,8 @@ class Suspects(NamedTuple):
     """For each, the area that may be lost on this shard's masked cells, if there are totals."""
     masked: Ints
     """The global indices of those cells."""
+    refusal: str = ""
+    """Why the input must state `strays`, if this shard can tell without the others."""
 
 
 def queries(
@@ -99,10 +111,13 @@ def suspects(coupling: Coupling, targets: Targets, source: Cells) -> Suspects:
             linked = mapfile.links_of(path, "target", targets.masked)[1]
             on_masked = np.where(np.isin(source.index, linked), area, on_masked)
     is_suspect = on_masked > _rounding(source)
-    if _corrects(coupling):
+    found = ""
+    if _corrects(coupling) and _has_slopes(path):
+        found = _overfilled(coupling, source, targets.unmasked)
+    elif _corrects(coupling):
         excess = _brought(path, source, targets.unmasked)[0] - _overlap(source, targets.unmasked)
         is_suspect |= excess > _ROUND_OFF * area
-    return Suspects(source.take(is_suspect), on_masked[is_suspect], targets.masked.index)
+    return Suspects(source.take(is_suspect), on_masked[is_suspect], targets.masked.index, found)
 
 
 def shards_around(
@@ -117,24 +132,15 @@ def shards_around(
 def refusal(coupling: Coupling, found: Suspects, around: Cells) -> str:
     """Why the input must state `strays`, or "". `around` has all unmasked targets over suspects."""
     source, path = found.cells, coupling.input.weights
-    if not len(source):
-        return ""
+    if found.refusal or not len(source):
+        return found.refusal
     around, area = around.counted(), source.source_area()
-    covered, rounding = _overlap(source, around), _rounding(source)
-    if _keeps_totals(coupling):
-        arrives = covered
-        if path:
-            from gridlink.regrid import mapfile
-
-            shares = mapfile.shares_delivered(path, source, around.shape, found.masked)
-            arrives = covered if shares is None else shares * area
-        lost = np.minimum(found.on_masked, area - arrives)
-        if (is_lost := lost > rounding).any():
-            worst = np.where(is_lost, lost / area, 0).argmax()
-            return lost_total(coupling, source.index[worst], lost[worst] / area[worst])
-    if _corrects(coupling):
+    covered = _overlap(source, around)
+    if _keeps_totals(coupling) and (loss := _worst_loss(path, found, around.shape, covered)):
+        return lost_total(coupling, *loss)
+    if _corrects(coupling) and not _has_slopes(path):
         brought, bulges = _brought(path, source, around)
-        allowed = rounding + 2 * bulges * np.radians(source.diameters())
+        allowed = _rounding(source) + 2 * bulges * np.radians(source.diameters())
         if (is_moved := np.minimum(brought, area) - covered > allowed).any():
             worst = np.where(is_moved, (brought - covered) / area, 0).argmax()
             parts = brought[worst] / area[worst], covered[worst] / area[worst]
@@ -142,12 +148,104 @@ def refusal(coupling: Coupling, found: Suspects, around: Cells) -> str:
     return ""
 
 
+def may_lack_cells(coupling: Coupling, ranks: Mapping[int, Registration], is_first: bool) -> bool:
+    """Whether the shard with these ranks must look for cells whose corners no rank has given.
+
+    Ranks that register no `land` may leave cells out, and only the first shard looks for those.
+    """
+    shares = target_shares(coupling, ranks).values()
+    lands = [share.land for share in shares if isinstance(share.land, Cells)]
+    may_lack = any(_is_blank(land).any() for land in lands) if lands else is_first
+    return may_lack and _keeps_totals(coupling)
+
+
+def unseen_cells(whole: Targets) -> Ints:
+    """The global indices of the cells that are missing from the targets of all ranks."""
+    is_unseen = np.ones(math.prod(whole.unmasked.shape), bool)
+    is_unseen[whole.unmasked.index] = is_unseen[whole.masked.index] = False
+    return np.flatnonzero(is_unseen)
+
+
+def refusal_of_unseen(coupling: Coupling, whole: Targets, source: Cells) -> str:
+    """Why the input must state `strays` because of the `unseen_cells`, or "".
+
+    A rectilinear grid's edges say where those lie. On other grids they may lie under any source.
+    """
+    source, seen, unseen = source.counted(), whole.unmasked.counted(), unseen_cells(whole)
+    on_unseen = source.source_area()
+    if seen.rectilinear:
+        mask = np.ones(len(unseen), bool)
+        cells = structs.replace(seen, index=unseen, mask=mask, model_area=None, angle=None)
+        on_unseen = _overlap(source, cells)
+    is_suspect = on_unseen > _rounding(source)
+    found = Suspects(source.take(is_suspect), on_unseen[is_suspect], unseen)
+    loss = _worst_loss(coupling.input.weights, found, seen.shape, _overlap(found.cells, seen))
+    return lost_total(coupling, *loss, is_seen=False) if loss else ""
+
+
 def refuse_losses(coupling: Coupling, source: Cells, target: Cells) -> None:
     """The whole search, for a tool that has both grids. Raises `ConfigError`."""
     if may_lose(coupling):
         targets = Targets.split(coupling, target.unmasked(), target.take(~target.mask))
-        if text := refusal(coupling, suspects(coupling, targets, source), targets.unmasked):
+        text = refusal(coupling, suspects(coupling, targets, source), targets.unmasked)
+        if not text and _keeps_totals(coupling) and len(unseen_cells(targets)):
+            text = refusal_of_unseen(coupling, targets, source)
+        if text:
             raise ConfigError(text)
+
+
+def _worst_loss(
+    path: str, found: Suspects, targets: tuple[int, ...], covered: Floats
+) -> tuple[int, float] | None:
+    """The suspect that loses the largest share of its total, if any loses some, and that share."""
+    source, area, arrives = found.cells, found.cells.source_area(), covered
+    if path:
+        from gridlink.regrid import mapfile
+
+        shares = mapfile.shares_delivered(path, source, targets, found.masked)
+        arrives = covered if shares is None else shares * area
+    lost = np.minimum(found.on_masked, area - arrives)
+    if not (is_lost := lost > _rounding(source)).any():
+        return None
+    worst = np.where(is_lost, lost / area, 0).argmax()
+    return source.index[worst], lost[worst] / area[worst]
+
+
+def _overfilled(coupling: Coupling, source: Cells, target: Cells) -> str:
+    """The refusal, if a second-order map covers more of a target than the sources overlap.
+
+    Slopes move weight between sources, so what arrives of one source shows nothing. But they add
+    nothing to the sum of a target's weights.
+    """
+    from gridlink.regrid import mapfile
+
+    if not (len(source) and len(target)):
+        return ""
+    row, column, weight = mapfile.links_of(coupling.input.weights, "target", target)
+    column, is_here = locate(source.index, column)
+    row = np.searchsorted(target.index, row)
+    theirs = np.zeros(len(target))
+    np.maximum.at(theirs, row[is_here], _bulges(source)[column[is_here]])
+    mapped = sums(row, weight, len(target))
+    covered = weights("conservative", source, target, rounding=0).sums()
+    allowed = _rounding(target) + 2 * (theirs + _bulges(target)) * np.radians(target.diameters())
+    if not (is_moved := (mapped - covered) * target.area() > allowed).any():
+        return ""
+    worst = np.where(is_moved, mapped - covered, 0).argmax()
+    return overfilled_cell(coupling, target.index[worst], mapped[worst], covered[worst])
+
+
+def _is_blank(masked: Cells) -> Bools:
+    """For each, whether its corners make no sense, as is allowed on land."""
+    if masked.rectilinear:
+        return np.zeros(len(masked), bool)
+    return np.asarray(polygons.faults(masked.lon, masked.lat) != 0)
+
+
+def _has_slopes(path: str) -> bool:
+    from gridlink.regrid import mapfile
+
+    return mapfile.needs_negatives(path)
 
 
 def _masked(share: LocalCells) -> Cells:
@@ -175,7 +273,7 @@ def _corrects(coupling: Coupling) -> bool:
         return False
     from gridlink.regrid import mapfile
 
-    return mapfile.may_move_flux(path)
+    return _has_slopes(path) or mapfile.may_move_flux(path)
 
 
 def _overlap(source: Cells, target: Cells) -> Floats:

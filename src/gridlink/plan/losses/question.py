@@ -7,6 +7,12 @@ from msgspec import UNSET
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.spec import SCALARS, ComponentSpec
 
+_DELETED = (
+    "`conserve` would delete the difference. Remove `conserve` if the map is meant to move that "
+    'flux, or replace `weights` by strays = "nearest". If the difference is an error of the map, '
+    'state strays = "drop".'
+)
+
 
 def totals_of(coupling: Coupling) -> list[str]:
     """The input's fields that are sent as a total for each cell."""
@@ -31,8 +37,14 @@ def searched_grids(components: Mapping[str, ComponentSpec], consumer: str) -> se
     return {part.input.grid for part in parts if may_lose(part)}
 
 
-def lost_total(coupling: Coupling, cell: int, share: float) -> str:
-    """The refusal, if this share of that source cell does not arrive."""
+def lost_total(coupling: Coupling, cell: int, share: float, is_seen: bool = True) -> str:
+    """The refusal, if this share of that source cell does not arrive.
+
+    `is_seen` is whether it is known to lie on masked cells.
+    """
+    where = f"falls on masked cells of {coupling.consumer}"
+    if not is_seen:
+        where = f"may fall on cells of {coupling.consumer} that no rank has described"
     read, name = coupling.input, totals_of(coupling)[0].partition(".")[0]
     keep = 'give the input strays = "nearest"'
     if read.merge_begins is not UNSET:
@@ -41,9 +53,9 @@ def lost_total(coupling: Coupling, cell: int, share: float) -> str:
         keep = 'replace `weights` by strays = "nearest", or by a map that moves them'
     return (
         f'"{name}" is extensive, and {100 * share:.3g}% of cell {cell} of {coupling.producer} '
-        f"falls on masked cells of {coupling.consumer}, where it would be lost. To move such "
-        f"amounts to the nearest unmasked cell, as runoff needs, {keep}. If they are meant to be "
-        'left out, as when land and sea each take their share, state strays = "drop".'
+        f"{where}, where it would be lost. To move such amounts to the nearest unmasked cell, as "
+        f"runoff needs, {keep}. If they are meant to be left out, as when land and sea each take "
+        'their share, state strays = "drop".'
     )
 
 
@@ -51,8 +63,13 @@ def deleted_flux(coupling: Coupling, cell: int, delivered: float, covered: float
     """The refusal, if the map delivers a larger share of that source cell than targets cover."""
     return (
         f"its map delivers {100 * delivered:.4g}% of source cell {cell}, though "
-        f"{coupling.consumer} covers only {100 * covered:.4g}% of it, and `conserve` would delete "
-        "the difference. Remove `conserve` if the map is meant to move that flux, or replace "
-        '`weights` by strays = "nearest". If the difference is an error of the map, state '
-        'strays = "drop".'
+        f"{coupling.consumer} covers only {100 * covered:.4g}% of it, and {_DELETED}"
+    )
+
+
+def overfilled_cell(coupling: Coupling, cell: int, mapped: float, covered: float) -> str:
+    """The refusal, if the map covers a larger share of that target cell than sources do."""
+    return (
+        f"its map covers {100 * mapped:.6g}% of target cell {cell}, though {coupling.producer} "
+        f"covers only {100 * covered:.6g}% of it, and {_DELETED}"
     )
