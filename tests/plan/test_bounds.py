@@ -58,8 +58,34 @@ def test_a_bounded_cell_has_the_same_bits_on_every_path(reduce, holes, load):
             assert bits(each.read(*puts, path=path)) == bits(whole)
 
 
+@pytest.mark.parametrize("steps", [1, 24])
+@pytest.mark.parametrize("by", ["", "share", "percent"])
+@pytest.mark.parametrize("target", [TARGET, SOURCE], ids=["coarser", "the same"])
+def test_a_full_cover_is_100_whatever_it_is_averaged_over(steps, by, target):
+    fields = {"f": FieldSpec(levels=2), "share": FieldSpec(), "percent": FieldSpec(units="%")}
+    random, reads = np.random.default_rng(2), {"f": ReadField(source="f", weight_by=by)}
+    full = np.outer([100.0, -1.875], np.ones(SOURCE.size))
+    shares = [random.random(SOURCE.size) ** 8 for _ in range(steps)]
+    puts = [{"f": full, "share": each, "percent": 100 * each} for each in shares]
+    for delivery, cells in ("bundled", BANDS), ("direct", dealt(SOURCE, 3)):
+        reduce = "mean" if steps > 1 else "instant"
+        made = couple(fields, reads, steps, reduce=reduce, delivery=delivery)
+        got = Exchange(made, SOURCE, target, cells, dealt(target, 3), (1, 3)).read(*puts)["f"][0]
+        assert [{*level.compressed()} for level in got] == [{100}, {-1.875}]
+
+
+def test_a_weighted_mean_keeps_values_that_are_not_finite_or_are_huge():
+    fields = {"f": FieldSpec(), "share": FieldSpec()}
+    made = couple(fields, {"f": ReadField(source="f", weight_by="share")})
+    every_bit_set = np.array([-1]).view(float)[0]
+    values = np.array([np.inf, -np.inf, every_bit_set, np.finfo(float).max, 0, 1 / 3])
+    got = Exchange(made, globe(6, 1), globe(6, 1)).read({"f": values, "share": np.full(6, 0.5)})
+    np.testing.assert_array_equal(got["f"][0].data, values)
+
+
+@pytest.mark.parametrize("steps", [1, 3])
 @pytest.mark.parametrize("seed", range(4))
-def test_the_kernel_moves_just_the_means_that_pass_their_range(seed):
+def test_the_kernel_moves_just_the_means_that_pass_their_range(seed, steps):
     """Weights span 20 orders of magnitude, and terms differ by anything from an ulp up."""
     random, rows, planes = np.random.default_rng(seed), 20_000, 5
     lengths = random.integers(2, 9, rows)
@@ -69,19 +95,19 @@ def test_the_kernel_moves_just_the_means_that_pass_their_range(seed):
     weights[starts[:-1][is_signed]] *= -1e-3
     base = random.normal(size=(planes, rows)).repeat(lengths, axis=1)
     apart = 10.0 ** random.uniform(-17, 1, (planes, size)) * (random.random((planes, size)) < 0.3)
-    counts = random.integers(0, 4, (planes, size)) * 1.0 if seed % 2 else np.full(base.shape, 3.0)
+    counts = 1.0 * random.integers(0 if seed % 2 else steps, steps + 1, base.shape)
     totals = base * (1 + apart) * counts
     columns = [
         blocks.Column(t, n if seed % 2 else None) for t, n in zip(totals, counts, strict=True)
     ]
-    block = blocks.assemble(columns, 3, 8)
+    block = blocks.assemble(columns, steps, 8)
     operator = SparseOperator(
         starts.astype(np.int32), np.arange(size, dtype=np.int32), weights, np.zeros(rows, bool)
     )
 
     def means(bounded):
         picks = [Pick(k, 8, 8) for k in range(planes)]
-        program = operator.compile([size], picks, Arithmetic(3, bounded=bounded))
+        program = operator.compile([size], picks, Arithmetic(steps, bounded=bounded))
         return blocks.read(_apply.combine(program, [block])).values
 
     own = np.where(counts > 0, totals / np.maximum(counts, 1), np.nan)

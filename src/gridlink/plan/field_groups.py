@@ -295,6 +295,7 @@ class _Sorter:
             by_cell=read.normalize == "cell" or kind.extensive,
             total=read.reduce == "sum",
             extreme=read.reduce in ("min", "max"),
+            weighted=kind.weighted,
         )
         averaged = kind.weighted or read.reduce == "mean"
         preparation = Preparation(

@@ -23,6 +23,7 @@ def compile(
     total: bool,
     extreme: bool,
     bounded: bool,
+    weighted: bool,
     /,
 ) -> object: ...
 def combine(program: object, blocks: list[_Array], /) -> _Array: ...

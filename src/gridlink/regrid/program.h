@@ -8,6 +8,7 @@
  * program moves such a mean back to the nearest term. So that the program which ends a sum can do
  * that, the least and the greatest term of a running total follow it, in the next two rows.
  */
+#include <float.h>
 #include <math.h>
 
 #include "block.h"
@@ -27,6 +28,7 @@ typedef struct {
     int total;   /* a sum over the window, not a mean */
     int extreme; /* values are minima or maxima, so a row counts once however often it was valid */
     int bounded; /* a sum with no negative weights stays within the range of its valid terms */
+    int weighted; /* values were multiplied by another field, which is their count */
     int whole_block; /* the result would be the only source, or the first planes of it */
     int large;       /* the result is too large to stay in cache */
     size_t blocks, planes, moves, runs, sums, gaps, sources;
@@ -126,10 +128,19 @@ typedef struct {
     bool one_mask; /* whether all its planes are valid alike */
 } Batch;
 
+INLINE bool are_all_valid(const Program *program, const Batch *batch) {
+    return batch->one_mask && batch->divisor[0] == program->divisor;
+}
+
 #define EACH(value) ((Lanes){value(0), value(1), value(2), value(3)})
 #define SAME(value) ((Lanes){value, value, value, value})
 #define CHOOSE(flags, yes, no) ((Lanes)(((Flags)(yes) & (flags)) | ((Flags)(no) & ~(flags))))
 #define MAGNITUDE(lanes) ((Lanes)((Flags)(lanes) & INT64_MAX))
+/* If GCC may not unroll this loop, it makes one vector instruction of each of the next two macros.
+ * They pass over a `bound` that is NaN. */
+#define IN_EACH_LANE _Pragma("GCC unroll 1") for (int p = 0; p < BATCH; p++)
+#define AT_MOST(lanes, bound) IN_EACH_LANE lanes[p] = bound[p] < lanes[p] ? bound[p] : lanes[p]
+#define AT_LEAST(lanes, bound) IN_EACH_LANE lanes[p] = bound[p] > lanes[p] ? bound[p] : lanes[p]
 
 /* A mean can only lie past all its terms if each of them is within round-off of it. So the first
  * term usually shows that it does not, and spares the search for the range. `margin` is that
@@ -154,7 +165,7 @@ INLINE void find_range(const Program *program, const Batch *batch, size_t sum, i
                        Lanes *least, Lanes *greatest) {
     const Place *term = program->term + program->sum_start[sum];
     const Place *end = program->term + program->sum_start[sum + 1];
-    const bool all_valid = batch->one_mask && batch->divisor[0] == program->divisor;
+    const bool all_valid = are_all_valid(program, batch);
     const double whole = own_divisor(program, program->steps);
     Lanes low = SAME(INFINITY), high = SAME(-INFINITY);
 #define VALUE(p) load(batch->in[term->block][p], term->row, width)
@@ -174,21 +185,36 @@ INLINE void find_range(const Program *program, const Batch *batch, size_t sum, i
             const Lanes own = EACH(DIVISOR);
             value = CHOOSE(own != 0, value / own, SAME(NAN)); /* No comparison takes a NaN. */
         }
-        low = CHOOSE(value < low, value, low);
-        high = CHOOSE(value > high, value, high);
+        AT_MOST(low, value);
+        AT_LEAST(high, value);
     }
     *least = low, *greatest = high;
 }
 
 /* Moves a mean back within its range. One that is infinite, or so small that its round-off has no
  * relative bound, stays as it is: `may_overshoot` could miss it, and all paths must agree. */
+INLINE void keep_within(Lanes *mean, const Lanes *least, const Lanes *greatest) {
+    const Lanes low = *least, high = *greatest, size = MAGNITUDE(*mean);
+    Lanes within = *mean;
+    AT_LEAST(within, low);
+    AT_MOST(within, high);
+    *mean = CHOOSE((size > 1e-200) & (size < INFINITY), within, *mean);
+}
+
 INLINE void bound(const Program *program, const Batch *batch, size_t sum, int width, Lanes *mean) {
     Lanes low, high;
     find_range(program, batch, sum, width, &low, &high);
-    Lanes within = CHOOSE(*mean < low, low, *mean);
-    within = CHOOSE(within > high, high, within);
-    within = CHOOSE(MAGNITUDE(*mean) > 1e-200, within, *mean);
-    *mean = CHOOSE(MAGNITUDE(*mean) < INFINITY, within, *mean);
+    keep_within(mean, &low, &high);
+}
+
+/* A source's own weighted mean, over n puts, may lie up to 2n + 8 ulps past the values that were
+ * put, and those are no longer known. A mean that close to a float32 becomes that number, so it
+ * never passes a bound such as 1 or 100. */
+INLINE void undo_weighing_error(const Program *program, Lanes *mean) {
+    const int64_t ulps = 2 * (int64_t)program->steps + 8, extra_digits = (1 << 29) - 1;
+    const Flags is_in_range = MAGNITUDE(*mean) < FLT_MAX;
+    const Flags raised = ((Flags)*mean & is_in_range) + ulps;
+    *mean = CHOOSE(is_in_range & ((raised & extra_digits) <= 2 * ulps), raised & ~extra_digits, *mean);
 }
 
 /* Follows each running total with the range of its terms. */
@@ -204,9 +230,12 @@ INLINE void write_ranges(const Program *program, const Batch *batch, int width_i
     }
 }
 
-/* The moves outside runs, and the sums. With a `single` block, its pointers stay in registers. */
+/* The moves outside runs, and the sums. With a `single` block, its pointers stay in registers.
+ *
+ * In a `plain` batch, which is the usual kind, every term is valid and needs no division, and none
+ * is a running total. It costs least to keep the range of such terms while they are added. */
 INLINE void run_rows(const Program *program, const Batch *whole, int width_in, int width_out,
-                     bool single) {
+                     bool single, bool plain) {
     const Batch batch = *whole; /* No store can change a copy, so it stays in registers. */
     const char *only[BATCH];
     for (int p = 0; p < BATCH; p++) only[p] = single ? batch.in[0][p] : NULL;
@@ -223,9 +252,9 @@ INLINE void run_rows(const Program *program, const Batch *whole, int width_in, i
     const size_t sums = program->sums;
     /* Rounding to a float32 brings a mean of float32 values back within their range by itself. */
     const bool bounded = program->bounded && (width_in == 8 || width_out == 8);
-    const double *margin = program->margin, *begun = program->begun;
+    const double *margin = program->margin, *begun = plain ? NULL : program->begun;
     const Divisors *const *divisor = batch.divisor;
-    const bool one_mask = batch.one_mask;
+    const bool one_mask = plain || batch.one_mask, weighted = program->weighted;
     /* Long sums read several lines of each plane by turns: too many for the hardware to follow. */
     const int32_t prefetch_until = (size_t)start[sums] > 4 * sums ? start[sums] - AHEAD : 0;
     for (size_t sum = 0; sum < sums; sum++) {
@@ -241,12 +270,22 @@ INLINE void run_rows(const Program *program, const Batch *whole, int width_in, i
         const Lanes first = EACH(TERM);
         Lanes added = weight[k++] * first;
         if (begun && !isnan(begun[sum])) k += rows_of_a_total(program) - 1;
-        for (; k < start[sum + 1]; k++) added += weight[k] * EACH(TERM);
+        Lanes low = first, high = first;
+        for (; k < start[sum + 1]; k++) {
+            const Lanes value = EACH(TERM);
+            added += weight[k] * value;
+            if (!plain) continue;
+            AT_MOST(low, value);
+            AT_LEAST(high, value);
+        }
         Lanes total = added / (one_mask ? SAME(OF_SUM(0)) : EACH(OF_SUM));
-        if (bounded) {
+        if (plain) {
+            if (!isnan(margin[sum])) keep_within(&total, &low, &high);
+        } else if (bounded) {
             const Lanes own = one_mask ? SAME(OF_FIRST(0)) : EACH(OF_FIRST);
             if (__builtin_expect(may_overshoot(&total, &first, &own, &added, margin[sum]), false))
                 bound(program, whole, sum, width_in, &total);
+            if (weighted && !is_unfinished(program, sum)) undo_weighing_error(program, &total);
         }
         /* Which of two NaNs survives an addition is up to the compiler, so neither does. */
         const Flags number = total == total;
@@ -304,8 +343,12 @@ INLINE void run_batch_of(const Program *program, const Batch *whole, int width_i
                     batch.in[run->from.block][p] + (size_t)run->from.row * width_in, run->length,
                     width_in, width_out, batch.stream);
     }
-    if (program->blocks == 1) run_rows(program, whole, width_in, width_out, true);
-    else run_rows(program, whole, width_in, width_out, false);
+    const bool plain = program->bounded && width_out == 8 && !program->begun && !program->weighted &&
+                       are_all_valid(program, whole) && own_divisor(program, program->steps) == 1;
+    if (plain && program->blocks == 1) run_rows(program, whole, width_in, width_out, true, true);
+    else if (plain) run_rows(program, whole, width_in, width_out, false, true);
+    else if (program->blocks == 1) run_rows(program, whole, width_in, width_out, true, false);
+    else run_rows(program, whole, width_in, width_out, false, false);
     if (program->bounded && program->unfinished) write_ranges(program, whole, width_in, width_out);
 }
 

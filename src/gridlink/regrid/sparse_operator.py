@@ -25,6 +25,8 @@ class Arithmetic(NamedTuple):
     extreme: bool = False
     bounded: bool = True
     """Whether round-off may not take a mean past all its terms. `by_cell` gives no mean."""
+    weighted: bool = False
+    """Whether each source has been multiplied by its `weight_by` field, which is its count."""
 
     def of_plan(self, unbounded: bool) -> "Arithmetic":
         """For a plan that may serve the reads of an earlier release, which had no such bound."""
