@@ -1,5 +1,6 @@
 """A run that would lose a total is refused before any frame, until it states `strays`."""
 
+import netCDF4
 import numpy as np
 import pytest
 
@@ -7,6 +8,7 @@ import gridlink
 from gridlink import ConfigError
 from gridlink.apps.choices import guest_inputs
 from gridlink.config.runfile import parse
+from gridlink.regrid.export import write_map
 from tests.grids import shapes
 from tests.harness import cli
 from tests.runs.meanings import band
@@ -92,6 +94,25 @@ def test_ranks_with_their_own_corners_are_asked_if_they_leave_cells_out(story, s
         stop(run, *land, *sea)
         land, sea = join_with_own_corners(edit(run, TEXT + 'strays = "nearest"').up())
     assert sum(link.get("in", 0, timeout=60)["q"].sum() for link in sea) == pytest.approx(size)
+
+
+@pytest.mark.parametrize("order", [1, 2])
+def test_conserve_is_refused_at_every_rank_if_its_map_moves_flux(story, tmp_path, order):
+    """Land's first cell lies west of the sea. The sea's second cell has no source at all."""
+    land, sea = band(0, 0.1, 0.2, 1), band(0.1, 2, 4)
+    write_map(path := tmp_path / "map.nc", "conservative", land.cells(), sea.cells(), 1, np.inf)
+    with netCDF4.Dataset(path, "a") as file:
+        file["S"][1:] += np.array([-0.1, 0.1]) * (order == 2)
+    text = TEXT.replace(", extensive = true", "").replace("m3 s-1", "W m-2")
+    text += f'weights = "{path}"\nnormalize = "cell"\nconserve = "scale"'
+    run, links = story(text), []
+    for r, cells in enumerate([[0], [1, 2]]):
+        links.append(run.link("land", r, f"b{r}", grid=land, cells=cells))
+        links.append(run.link("sea", r, f"b{r}", grid=sea, cells=[r]))
+    side = "source" if order == 1 else "target"
+    for link in links[1::2]:
+        with pytest.raises(ConfigError, match=f"{side} cell 0.*`conserve` would delete"):
+            link.get("in", 0, timeout=60)
 
 
 def test_nearest_is_an_edit_once_a_read_has_been_made(story):

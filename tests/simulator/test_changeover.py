@@ -49,19 +49,25 @@ class Reader(Model):
             if every and not self.time % every:
                 link.checkpoint(self.time)
             if link.spec.outputs:
-                link.put(OUTPUT, self.time, {FIELD: cells**2.0 + self.time})
+                link.put(OUTPUT, self.time, {FIELD: self._field(cells)})
             elif link.due(INPUT, self.time):
                 frame = link.get(INPUT, self.time)
-                shares = geometry.weights("ocean", self.key[0])[cells]
-                values = frame[FIELD].filled(np.nan) - frame.window[1]
-                is_todays = np.allclose(values, shares @ np.arange(shares.shape[1]) ** 2)
-                self._world.note_read(self, rewinds, values, is_todays)
+                self._world.note_read(self, rewinds, *self._judge(frame, cells))
             self.steps += 1
             sleep(0.02 * (1 + 2 * self.key[1]) if self.key[0] == "archive" else 0.02)
 
+    def _field(self, cells):
+        return cells**2.0 + self.time
+
+    def _judge(self, frame, cells):
+        """The values that a replay must repeat, and whether they are those of today's release."""
+        shares = self._world.scenario.geometry.weights("ocean", self.key[0])[cells]
+        values = frame[FIELD].filled(np.nan) - frame.window[1]
+        return values, np.allclose(values, shares @ np.arange(shares.shape[1]) ** 2)
+
 
 class Upgrade(Experiment):
-    def __init__(self, durability, seed, as_if_large=False):
+    def __init__(self, durability, seed, as_if_large=False, model=Reader):
         air = component(2, "ocean", False, checkpoint_every=4, lag=1, delivery="direct")
         components = {
             "ocean": component(4, checkpoint_every=4),
@@ -73,7 +79,7 @@ class Upgrade(Experiment):
         run = RunSpec(components=components, durability=durability, lost=8.0, keep_checkpoints=5)
         geometry = Geometry(fineness=5 if as_if_large else 1)
         scenario = Scenario(run, homes, 6, as_if_large=as_if_large, geometry=geometry)
-        World.__init__(self, scenario, seed, model=Reader)
+        World.__init__(self, scenario, seed, model=model)
         self.carryovers, self._bits, self.has_todays = {}, {}, {}
 
     def note_read(self, rank, rewinds, values, is_todays):
