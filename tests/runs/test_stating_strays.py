@@ -60,6 +60,7 @@ def test_every_rank_is_refused_and_then_gets_the_saved_steps_with_no_edit(story,
     assert cli("check", run.file, "--dir", run.dir).returncode == 0
     land, sea = join(run.up())
     put(land[0], 1)
+    put(land[1], 1)  # A step that was left incomplete is read once its saved piece is repeated.
     for t in 0, 1:
         assert sum(link.get("in", t, timeout=60)["q"].sum() for link in sea) == total
     assert not run.folder.manifest().run.edits
