@@ -102,6 +102,14 @@ def test_damaged_stamps_are_mended_and_cost_no_step(story, name, damage):
     wait_until(lambda: all(file.read_bytes() == text for file, text in sound.items()))
 
 
+def test_a_stamp_that_is_gone_is_mended_from_its_copy(story):
+    run = stopped(story)
+    sound = (file := run.folder.data_dir("b0") / stamp.FILE).read_bytes()
+    file.unlink()
+    read(run.up().link("air"), 0, 10)
+    wait_until(lambda: file.exists() and file.read_bytes() == sound)
+
+
 def test_a_disk_with_no_sound_stamp_is_refused_and_untouched(story):
     disk = (run := stopped(story)).folder.data_dir("b1")
     for name in stamp.FILE, stamp.COPY:

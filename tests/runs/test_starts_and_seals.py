@@ -13,8 +13,9 @@ from gridlink.launch.past import seal_now
 from gridlink.launch.rewind import branch, rewind
 from gridlink.wire import seal
 from gridlink.wire.folder import RunFolder
+from tests.harness import cli
 from tests.runs import test_identity
-from tests.runs.stories import pair, put
+from tests.runs.stories import pair, put, read
 
 TEXT = pair(ocean={"checkpoint_every": 10}, max_behind=8)
 
@@ -115,6 +116,34 @@ def test_a_new_mode_does_not_break_the_seal_of_a_live_run(times, run):
     run.up()
     shell("chmod u-w", *run.dir.glob("seal.*"))
     assert RunHandle(run.dir).is_sealed
+
+
+def test_a_live_run_whose_seal_is_purged_still_serves_its_ranks_and_stops_in_order(run):
+    run.up()
+    shell("rm", *run.dir.glob("seal.*"))
+    put(run.link("ocean"), 10, 20)
+    run.down()
+    read(run.up().link("air"), 0, 10, 20)
+
+
+@pytest.mark.parametrize(
+    ("how", "command"),
+    [
+        *((how, "down") for how in ("cp -al", "cp -as", "cp -a")),
+        *(("cp -al", command) for command in ("run", "rewind", "adopt")),
+    ],
+)
+def test_a_copy_with_links_to_a_live_run_leaves_its_brokers_alone(run, how, command):
+    if how == "cp -a":  # The copy has only its `data` in common with the run.
+        (run.dir / "data").symlink_to((run.dir / "data").rename(run.path / "scratch"))
+    brokers = run.up().broker_processes()
+    subprocess.run([*how.split(), run.dir, copy := run.path / "copy"], check=False)
+    text = TEXT.replace("ranks = 1", 'ranks = 1\ncommand = "true"')
+    (run_file := run.path / "launched.toml").write_text(text)
+    done = cli(command, *[run_file] * (command == "run"), "--dir", copy)
+    assert run.broker_processes() == brokers and not run.folder.stopped_file.exists()
+    assert done.returncode == 1 and "cp -aL" in done.stderr
+    read(run.link("air"), 0)
 
 
 def test_another_run_is_no_other_folder_of_this_one(run, story):

@@ -133,6 +133,7 @@ def _abandon_start(folder: RunFolder, sound: bool) -> None:
 
 
 def _down(folder: RunFolder) -> None:
+    locks.refuse_originals_brokers(folder)
     manifest, processes = folder.manifest(), locks.processes(folder)
     relatives = _relatives(processes.values())
     send(processes.values(), signal.SIGCONT)

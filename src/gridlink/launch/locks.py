@@ -52,6 +52,7 @@ def turn(folder: RunFolder) -> Iterator[int]:
     folder_name.require_usable(folder.path)
     folder.secure()
     with turn_within_job(folder) as descriptor:
+        refuse_originals_brokers(folder)
         yield descriptor
 
 
@@ -77,6 +78,23 @@ def _refuse_other_release(folder: RunFolder) -> None:
         raise ConfigError(
             f"The brokers that run in {folder.path} are of another release. Stop them with "
             "that release's `gridlink down`, which saves their steps."
+        )
+
+
+@outwaiting
+def refuse_originals_brokers(folder: RunFolder) -> None:
+    """Refuse a copy that has links to a live run's locks or disks.
+
+    Through those links, that run's brokers would pass for the copy's own, and could be stopped.
+    """
+    is_copy = False
+    with suppress(ConfigError):
+        is_copy = folder.is_new_folder()
+    if is_copy and (names := running(folder)):
+        raise ConfigError(
+            f"{folder.path} is a copy with links to the files of a live run, whose broker "
+            f"{names[0]} uses them. To reach that run, give --dir its own folder. For a run that "
+            "is separate from it, copy the folder with `cp -aL`."
         )
 
 

@@ -331,6 +331,11 @@ class RunFolder:
         """Whether this is the very folder that was last sealed, under whatever name."""
         return bool(self.seal_name())
 
+    def is_new_folder(self) -> bool:
+        """Whether the folder itself was made anew since it was sealed, and not only its files."""
+        own = self.manifest().seal
+        return bool(own and not seal.has_folders_inode(self.path, own) and not self.is_sealed())
+
     def has_started(self) -> bool:
         """Whether the brokers that it names were started in this very folder."""
         return self.is_sealed() and not self.manifest().is_unstarted
@@ -351,8 +356,11 @@ class RunFolder:
         if (own := manifest.seal) is None:
             is_intact = manifest.home and counts_as_sealed(self.manifest_file, manifest.home)
             return _recorded_name(manifest) if is_intact else ""
-        if seal.matches(self.path, own) or seal.matches(self.path, own, self._is_in_use()):
+        if seal.matches(self.path, own):
             return "" if self._is_clone(own) else own.name
+        # While brokers run in this very folder, no `chmod -R` or purge may shut its ranks out.
+        if seal.has_folders_inode(self.path, own) and self._is_in_use():
+            return own.name
         return "" if self.manifest().seal == own else self.seal_name()  # A start has renewed it.
 
     def _is_clone(self, own: Seal) -> bool:

@@ -59,21 +59,22 @@ def remove_earlier(folder: Path, seal: Seal) -> None:
             file.unlink(missing_ok=True)
 
 
-def matches(folder: Path, seal: Seal, is_in_use: bool = False) -> bool:
-    """Whether the seal's file is the one that was recorded.
-
-    `chmod -R` gives it a new change time. That is no sign of a copy while the folder `is_in_use`.
-    """
+def matches(folder: Path, seal: Seal) -> bool:
+    """Whether the seal's file is the one that was recorded."""
     try:
         found = (file := folder / seal.file).stat()
     except GONE:
         return False
-    has_its_inodes = (found.st_ino, folder.stat().st_ino) == seal.inodes
-    if not has_its_inodes and has_steady_inodes(folder):
+    if (found.st_ino, folder.stat().st_ino) != seal.inodes and has_steady_inodes(folder):
         return False
     if seal.born and (born := birth_time(file)):
         return born == seal.born
-    return found.st_ctime_ns == seal.changed or (has_its_inodes and is_in_use)
+    return found.st_ctime_ns == seal.changed
+
+
+def has_folders_inode(folder: Path, seal: Seal) -> bool:
+    """Whether the folder has the inode of the one that was sealed, whatever it now holds."""
+    return folder.stat().st_ino == seal.inodes[1]
 
 
 def has_steady_inodes(folder: Path) -> bool:

@@ -16,7 +16,7 @@ from gridlink.wire.identity import Identity
 
 FILE = "stamp.json"
 COPY = "stamp.copy"
-"""It has the same bytes, and is read if the first is damaged."""
+"""It has the same bytes, and is read if the first is damaged or gone."""
 
 
 class Stamp(Struct, frozen=True):
@@ -26,15 +26,16 @@ class Stamp(Struct, frozen=True):
 
 
 def read(disk: Path) -> Stamp | None:
-    try:
-        found = _decode(disk / FILE)
-    except GONE:
-        return None
-    with suppress(*GONE):
-        found = found or _decode(disk / COPY)
-    if found is None:
+    """The disk's stamp, or None if it has none. Raises `ConfigError` if no file of it is sound."""
+    is_damaged = False
+    for name in FILE, COPY:
+        with suppress(*GONE):
+            if found := _decode(disk / name):
+                return found
+            is_damaged = True
+    if is_damaged:
         raise refusal(disk, f"has a damaged {FILE}, and so may belong to another run")
-    return found
+    return None
 
 
 def _decode(file: Path) -> Stamp | None:
