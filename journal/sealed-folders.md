@@ -59,8 +59,19 @@ The list grows by about 35 bytes a job, and is never cut. It travels with the ru
 
 Not tried: NFS, Lustre and GPFS themselves. The tests take the birth time away on ext4.
 
+## What testing with real tools changed
+
+| Found | Change |
+| --- | --- |
+| `down` on a copy made by `cp -al` or `cp -as`, or by `cp -a` where `data/` is a link, ended the live run's brokers and gave 0. The seal guarded only greetings, and `down` also signals whoever holds the folder's locks. `rewind` hung | A folder that was made anew is refused if brokers seem to run in it |
+| `find -empty -delete` removed a live run's seal, which shut out its ranks and `status` | While a broker holds its lock in the folder with the recorded inode, the folder counts as sealed. This replaces the narrower rule for `chmod -R` |
+| A folder of 0.7.0 was moved to another file system and copied back by `cp -r`. It got its freed inode at the first try, and counted as sealed | The inode's generation, which that release recorded, is compared again, for such folders only |
+
+With no birth time, `chmod -R` on a stopped run still breaks the seal. A file handle from `name_to_handle_at` might tell that from a copy with
+freed inodes. It was not built, since it matters only on file systems that were not at hand to try it on.
+
 ## An earlier release's folder
 
-It counts as sealed if its recorded inode matches, and its manifest was not born after its last write. Its first seal name is then the
+It counts as sealed if its recorded inode and generation match, and its manifest was not born after its last write. Its first seal name is then the
 name by which its archives know it. `launch/upgrade/folder.py` is the one place for steps that convert a folder. The format number is raised
 last, so a crash repeats them.

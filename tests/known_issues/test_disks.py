@@ -3,10 +3,11 @@
 import subprocess
 
 import gridlink
-from tests.known_issues.verdict import outcome, promised
+from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.runs.mishaps import cut_power, stored
 from tests.runs.stories import exchange, put, values
 from tests.runs.test_digest_comes_first import EVERY_BROKER, begin, mend, restart, spoil  # noqa: F401
-from tests.runs.test_old_disk_beside_a_bad_one import SYNCED, crash, cut_short, recorded_mark
+from tests.runs.test_old_disk_beside_a_bad_one import SYNCED, crash, cut_short, recorded_mark, wipe
 
 
 def test_beside_a_stuck_disk_and_a_lost_one_the_last_step_is_compared(begin):  # noqa: F811
@@ -20,6 +21,27 @@ def test_beside_a_stuck_disk_and_a_lost_one_the_last_step_is_compared(begin):  #
     exchange(ocean, air, 30)
     got = outcome(replay)
     promised(isinstance(got, gridlink.ReplayMismatch), "30 was read, and now has other values")
+
+
+@open_bug("copies2/04")
+def test_a_disk_that_is_only_moments_old_is_not_taken_for_the_whole_shard(story):
+    """The seeds are paused, so that no third broker can hear of the last put."""
+    run = story(SYNCED, brokers=5)
+    ocean = run.link("ocean", broker="b3")
+    run.link("air", broker="b0")
+    put(ocean, 0, 10)
+    near, far = run.holders("ocean")
+    files = [*stored(run, far), *run.folder.data_dir(far).glob("*.acked")]
+    old = {file: file.read_bytes() for file in files}
+    for seed in {"b0", "b1", "b2"} - {far}:
+        run.pause_broker(seed)
+    put(ocean, 20)
+    cut_power(run, [ocean])
+    for file, content in old.items():
+        file.write_bytes(content)
+    wipe(run, near)
+    got = outcome(lambda: run.up().link("ocean").next_time("out"))
+    promised(isinstance(got, gridlink.GridlinkError) or got == 30, f"it goes on from {got}")
 
 
 def test_a_new_run_from_a_folder_with_two_bad_disks_does_not_go_back_in_silence(story):

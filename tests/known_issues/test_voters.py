@@ -9,7 +9,9 @@ from tests.cluster.test_seating import OURS, STRANGER, seed, told
 from tests.cluster.test_seats_and_stops import Cluster
 from tests.harness import gridlink_command, wait_until
 from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.launch.runs import free_seeds
 from tests.launch.test_lost_quorum import _STAYS_A_LEARNER, seeded  # noqa: F401
+from tests.launch.test_seats_change_hands import outvoted, restart_of, restored
 from tests.launch.test_voters import voters
 
 
@@ -36,6 +38,13 @@ def test_a_seat_is_soon_taken_back_from_a_newcomer_whose_etcd_runs_and_never_vot
     cluster.mute = {"m3"}
     cluster.settle(5)
     promised(len(voting := cluster.settle(31)) == 3, voting)
+
+
+@open_bug("voters/21")
+def test_no_rank_goes_on_from_an_undone_job_before_the_last_restored_voter_has_come(start_run):
+    outvoted(job := restored(start_run, ["m0", "m1"]), free_seeds())
+    found = outcome(restart_of, job)
+    promised(isinstance(found, GridlinkError) or found == (10, 10), found)
 
 
 @open_bug("tools40/03")

@@ -16,6 +16,7 @@ from gridlink.wire import seal
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import UNSTARTED
 from gridlink.wire.messages import GetSeats, Seats
+from gridlink.wire.upgrade.home import inode_generation
 from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.launch.runs import HOSTS, free_seeds, token_file
@@ -111,13 +112,26 @@ def test_nor_does_such_a_copy_of_a_folder_that_has_no_seal(start_run):
     run = start_run(pair(), up=False)
     stored.unpack("power_cut_0.7.0.tar.gz", run.dir)
     manifest = run.folder.manifest()
-    home = replace(manifest.home, inode=run.dir.stat().st_ino)
+    home = replace(manifest.home, inode=run.dir.stat().st_ino, inode_generation=0)  # As on NFS.
     run.folder.write_manifest(replace(manifest, home=home))
     assert run.folder.run_id() == manifest.identity.run and run.folder.seal_name() == home.nonce
     time.sleep(0.02)  # File times move in steps of some milliseconds.
     shutil.copy2(run.folder.manifest_file, run.path / "backup")
     (run.path / "backup").replace(run.folder.manifest_file)
     assert run.folder.run_id() == UNSTARTED
+
+
+def test_nor_does_one_whose_files_have_all_been_given_new_times(start_run):
+    """As by `cp -r`. Only the generation of the folder's inode tells it from its original."""
+    run = start_run(pair(), up=False)
+    stored.unpack("power_cut_0.7.0.tar.gz", run.dir)
+    if not (generation := inode_generation(run.dir)):
+        pytest.skip("This file system does not tell an inode's generations apart.")
+    manifest = run.folder.manifest()
+    for recorded, greeted in (generation, manifest.identity.run), (generation + 1, UNSTARTED):
+        home = replace(manifest.home, inode=run.dir.stat().st_ino, inode_generation=recorded)
+        run.folder.write_manifest(replace(manifest, home=home))
+        assert run.folder.run_id() == greeted
 
 
 def restore_in_place(path):

@@ -81,6 +81,10 @@ def has_steady_inodes(folder: Path) -> bool:
     return bool(_count_on(_STEADY, folder))
 
 
+def is_on_a_local_disk(folder: Path) -> bool:
+    return bool(_count_on(_LOCAL, folder))
+
+
 def is_same_folder(other: Path, own: Path) -> bool:
     """Two mounts of one network file system are different devices. Two local ones are clones."""
     first, second = other.stat(), own.stat()
