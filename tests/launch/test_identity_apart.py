@@ -109,6 +109,17 @@ def test_nor_does_a_rank_begin_one_before_all_the_machines_have_come(start_run):
         gridlink.join("ocean", grid=GRID, run=folder.path)
 
 
+def test_a_rank_is_told_which_machines_it_waits_for_though_it_has_asked_again(start_run):
+    """A waiting rank asks on a new connection every 2 s, and keeps only its last three."""
+    run, seeds = start_run(pair() + '\n[timeouts]\nlost = "12s"\n', up=False), free_seeds()
+    for index in range(3):
+        start(run, seeds, index, "--machines", 4)
+    wait_until((folder := RunFolder(run.path / "disk0")).cards)
+    wait_until(lambda: len(admin.status(folder, PATIENCE).brokers) == 3)
+    with pytest.raises(gridlink.PeerStalled, match="only 3 of --machines 4 have come"):
+        gridlink.join("ocean", grid=GRID, run=folder.path)
+
+
 def test_a_new_run_begins_once_its_last_machine_has_come_and_later_jobs_do_not_wait(start_run):
     run, seeds = start_run(pair(), up=False), free_seeds()
     brokers = [start(run, seeds, index, "--machines", 4) for index in range(3)]
