@@ -24,6 +24,7 @@ server was tried. The tests pause real brokers, replace their lock files, and le
 | **Link the files into a new folder, unless the last process is known to have ended** | Built |
 
 A process is known to have ended if it said so, by emptying its lock file, or if it ran on this host and its socket is closed.
+A broker syncs that file as it starts. An NFS client would otherwise hold the first write back, and for that long the broker would seem to have ended.
 
 Links are safe only if no file is ever rewritten. Each kind was checked.
 

@@ -22,6 +22,7 @@ from gridlink.broker.storage.shard_file import Record, encode, read_log
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.config.runfile import load
 from gridlink.errors import ConfigError
+from gridlink.launch import locks
 from gridlink.launch.broker_config import local_config
 from gridlink.launch.edits.handover import carry_over
 from gridlink.launch.edits.stored_run import was_copied
@@ -417,6 +418,15 @@ def test_a_takeover_that_is_interrupted_loses_nothing(old, monkeypatch, mishap, 
     number = takeover.take_over(path)
     assert last_record(path) == (1, 0)
     assert {each.stem for each in path.iterdir()} == {"stamp", f"heir-{number}"}
+
+
+def test_other_nodes_do_not_take_a_new_broker_for_one_that_has_left(old, monkeypatch):
+    """An NFS client empties a file at once, but keeps what is written until it is synced."""
+    folder, on_server = RunFolder(old.path.parents[1]), [b""]
+    lock = folder.path / "locks/b0.lock"
+    monkeypatch.setattr(os, "fsync", lambda _: on_server.append(lock.read_bytes()))
+    with locks.claim(folder, "b0"):
+        assert on_server[-1]
 
 
 def test_a_log_that_grows_while_it_is_read_is_not_taken_for_damaged(old):

@@ -151,6 +151,7 @@ def claim(folder: RunFolder, broker: str, as_heir: bool = False) -> Iterator[Non
             raise already_running(folder, broker) from None
         file.truncate(0)
         file.write(_boot())
+        os.fsync(file.fileno())  # Until then, other nodes may find the file empty.
         yield
         outwaiting(file.truncate)(0)
 
