@@ -38,8 +38,8 @@ Only the first of these was built, as a trial. The others have reasons and no nu
 | Never start a finished, detached rank again | A reader may detach, compute on, and only end its job. Its later jobs would be skipped in silence. So a rank that took its job's last checkpoint has not left, unless it has `detach_on_close` |
 | Still forgive a finished rank that dies of `StepReleased` | It is the guess that gave two of the false successes. The failure now names `link.detached` |
 | Have `link.times()` give nothing to a detached rank | Old programs would then write their summary from an empty state, and give 0 |
-| Believe a rank that closed and left no status | That is how a kill in its last work looks. Python's `os._exit` now notes its status, which leaves C's `_exit`. It counts as 137, which can be listed |
-| Hold the workers of `multiprocessing` to that too | A pool kills them once they have returned. Only a failing status counts against them |
+| Believe a rank that closed and left no status | That is how a kill in its last work looks. Python's `os._exit` now notes its status, which leaves C's `_exit` and `exec`. Unless the rank is the whole command, they count as 137, which can be listed |
+| Hold a pool's workers to that too | A pool kills them once they have returned. Only a failing status counts against them, and against other daemons of `multiprocessing` |
 | Wait for every rank that has not joined, in case a script left it in the background | Its partners would stall after each hidden crash. It is awaited only while a process of that start lives |
 | Drop an optional reader without a detach | Its producers would fail with `PeerLost`. It is detached only if it has reads or a checkpoint left in the job |
 | Allow an optional producer beside a reader that is needed | The reader could take its close for the end, and give 0 with half its reads. The run file is refused |
@@ -54,9 +54,30 @@ A job waits for a guest's last reads until it has made none for `lost`. A frozen
 The job's 0 is no fault. It speaks for the ranks that the job launched, and a guest's death is promised to fail nobody. Otherwise anyone's look at a run, ended by a
 logout, would stop a chain. The archiver's own 0 was the fault, since that command is the guest's whole job. It now exits with 1 if the run's last status shows that its next read was saved.
 
+## What a tester found
+
+A tester who had not written this ran it locally, under `--share` and under Slurm. Each of the first six rows has a test that failed first.
+
+| What happened | Cause | Repair |
+| --- | --- | --- |
+| 0, with a rank that computes on skipped in every later job | With neither `run.end` nor `--for`, its close passed for leaving, and a crash let the checkpoints pass it | `Ranks.open_ended` records that the job had no known end. Later jobs start such a rank |
+| 0, though a `multiprocessing.Process` was killed after its close | Every worker was excused for the sake of pools | Only daemons are, which their parent kills by design |
+| 0, though a rank behind a pipe was killed after its close | Without `GRIDLINK_START` it wrote no note beforehand. A container may drop that variable | Every rank writes one |
+| 0 from a dropped guest archiver on the fourth machine of `--share` | That machine keeps no last status | The stop records each output's first unsaved put, and every machine keeps that |
+| 1 for a plain command whose rank left by `exec` or `_exit(0)` | No status was noted, though the command's own was the rank's | The note names the process that bears the rank's status |
+| An optional producer failed in a chain. Its inputs were detached for good, and the job then failed for "no progress" | It was given up, though the job's cut needs its checkpoint | The job fails with the crash as its cause, and nothing is detached |
+| By reading: an optional reader was detached for good if `srun` could not reach its node | The two tests were in the wrong order | The job is left to the next, as for any component |
+
+For `exec`, trusting any rank whose parent is the task's process would be wrong: bash replaces itself with `sh script`, and the script may hide a kill. So the
+rank looks at its parent's arguments, and names it only if it is `/bin/sh -c` with one program. Any doubt leaves the stricter rule in force.
+
+The wrapper of `os._exit` stays. Forked workers always leave that way, and without it their end could not be told from a kill. A program that took the
+function before its join passes it by, which can only fail a job, and not in a plain command.
+
 ## What stays
 
 - A rank that cannot write to the run's folder leaves no note, and is judged by its command's status and by its brokers.
-- A guest archiver on a machine where the stop left no status cannot tell that it was dropped. Under `--share`, only the seeds and the first three machines keep one.
+- If a job of shares fails or is stopped from outside, a guest archiver on a machine that keeps no last status cannot tell that it had reads left. That job does not give 0.
+- A daemon of `multiprocessing` that is killed after its close is not noticed. If it is a pool's worker with a task in hand, the pool waits for ever, so no job gives 0.
 - While a step that lacks a task still runs, its partners wait for `stalled`. The rule speaks only of tasks that have ended.
 - A rank that restarts after checkpoints have passed it lacks the reads that it made after its own last checkpoint. It sees `link.detached`, and `next_time` says where it stopped.

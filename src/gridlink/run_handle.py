@@ -200,6 +200,13 @@ class RunHandle:
             return set(noted)
         return {each.name for each in self.last_status().components if each.detached}
 
+    def last_unsaved(self) -> dict[str, int]:
+        """By "component.output", the first put not saved, if a job of shares dropped a guest.
+
+        Unlike the last status, every machine keeps it.
+        """
+        return stop_note.read(self._folder).unsaved
+
     def stored_rewinds(self) -> tuple[int, ...]:
         """A stopped run's, which `last_status` may lack. Empty if the folder has no records."""
         store = self._folder.store_file

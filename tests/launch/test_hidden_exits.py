@@ -103,6 +103,49 @@ def test_the_ranks_of_a_pool_may_be_killed_once_they_have_returned(start_run):
     assert "Restarting" not in job(with_reader(start_run, air)).result()
 
 
+@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+def test_any_other_worker_that_is_killed_after_its_close_has_crashed(start_run, method):
+    air = f"""
+        import multiprocessing
+        def work():
+            with join() as link:
+                for t in range(link.next_time("ocean"), 200, 10): link.get("ocean", t)
+            once("crashed") and {KILL}
+            once("summary")
+        if __name__ == "__main__":
+            (worker := multiprocessing.get_context("{method}").Process(target=work)).start()
+            worker.join()
+    """
+    assert job(run := with_reader(start_run, air)).result().count("Restarting") == 1
+    assert (run.path / "summary").exists()
+
+
+NOTELESS_EXITS = ['os.execvp("true", ["true"])', "import ctypes; ctypes.CDLL(None)._exit(0)"]
+
+
+@pytest.mark.parametrize("command", ["python air.py", "N=1 exec python air.py >air.log 2>&1"])
+@pytest.mark.parametrize("leaving", NOTELESS_EXITS)
+def test_a_rank_that_is_the_whole_command_needs_no_note_of_its_status(start_run, command, leaving):
+    output, reads = output_of(start_run, READER.format("pass") + leaving, command)
+    assert "Restarting" not in output and reads == EVERY_READ
+
+
+@pytest.mark.parametrize(
+    ("command", "script"),
+    [
+        *((each, "python air.py; true") for each in ("exec sh air.sh", ". ./air.sh")),
+        ("exec sh air.sh", "/bin/sh -c 'python air.py'; true"),
+        ("exec /bin/sh -c '. ./air.sh'", "python air.py; true"),
+        ("! python air.py && exit; exit 0", ""),
+        ("python air.py\ntrue", ""),
+        ("env -u GRIDLINK_START python air.py | cat", ""),
+    ],
+)
+def test_no_other_commands_0_speaks_for_a_killed_rank(start_run, command, script):
+    air = READER.format("pass") + f"once('crashed') and {KILL}"
+    assert "had been killed" in output_of(start_run, air, command, script=script)[0]
+
+
 def test_a_close_during_a_harmless_error_detaches_behind_a_pipe_too(start_run):
     air = "link = join()\ntry: 1 / 0\nexcept ZeroDivisionError: link.close()"
     run = with_reader(start_run, air, command=PIPED, detach_on_close=True)
@@ -275,6 +318,40 @@ def test_one_that_fails_after_its_last_read_is_kept_for_the_next_job(start_run):
     write(run, air=air)
     assert [job(run, "--for", "20", "--restarts", "0").wait() for _ in range(2)] == [75, 0]
     assert notes(run, "air") == [0, 10, 20, 30]
+
+
+def test_no_reader_starts_again_to_wait_for_a_producer_that_was_given_up(start_run):
+    keys = {"optional": True}
+    text = model("ocean", puts=True, command="python ocean.py", **keys)
+    text += model("air", reads={"ocean": {}}, command="python air.py", **keys)
+    run = start_run(f"timeouts.lost = 6\n{text}", up=False)
+    ocean = 'with join() as link: link.put("out", 0, {"x": [0.0]}), until("read"), 1 / 0'
+    write(
+        run,
+        ocean=ocean,
+        air='link = join()\nlink.get("ocean", 0), once("read"), link.get("ocean", 10)',
+    )
+    output = job(run).result()
+    assert "PeerLost" in output and output.count("It is optional") == 2
+    assert "Restarting" not in output
+
+
+def test_a_job_that_ends_at_a_cut_cannot_do_without_an_optional_producers_checkpoint(start_run):
+    air = """
+        with join() as link:
+            for t in link.times(10):
+                t == 10 and once("failed") and 1 / 0
+                note(link.get("ocean", t).time), link.put("out", t, {"x": [0.0]})
+                link.checkpoint(t + 10)
+    """
+    keys = {"command": "python air.py", "checkpoint_every": 10, "optional": True}
+    run = lone_model(start_run, "python ocean.py")
+    run.file.write_text(run.file.read_text() + model("air", puts=True, reads={"ocean": {}}, **keys))
+    write(run, air=air)
+    command = job(run, "--for", "20", "--restarts", "0")
+    assert command.wait() == 1 and "needs its checkpoint" in command.output, command.output
+    job(run).result()
+    assert sorted({*notes(run, "air")}) == [0, 10, 20, 30]
 
 
 @pytest.mark.parametrize(

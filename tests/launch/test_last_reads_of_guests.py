@@ -9,7 +9,7 @@ import gridlink
 from gridlink.client import admin
 from gridlink.launch.supervision.last_reads import LastReads
 from tests.cluster.seeds import etcd_or_skip
-from tests.harness import gridlink_command, wait_until
+from tests.harness import cli, gridlink_command, wait_until
 from tests.launch.runs import free_seeds, start_machine
 from tests.launch.test_what_counts_as_finished import job, write
 from tests.runs.stories import model
@@ -148,6 +148,29 @@ def test_a_guest_archiver_gives_0_only_if_it_has_every_saved_read(start_run, is_
         archiver.pause()
     (run.path / "attached").touch()
     assert ("guest_archiver is dropped" in command.result()) == is_frozen
+    if is_frozen:
+        archiver.resume()
+    assert archiver.wait() == is_frozen, archiver.output
+    assert ("the archive lacks that read" in archiver.output) == is_frozen
+
+
+@pytest.mark.parametrize("is_frozen", [True, False])
+def test_so_it_does_on_a_machine_that_keeps_no_last_status(start_run, is_frozen):
+    etcd_or_skip()
+    run, seeds = lone_ocean(start_run, "run.end = 20\ntimeouts.lost = 20"), free_seeds()
+    machines = [start_machine(run, seeds, index, f"{index}/4") for index in range(4)]
+    wait_until((run.path / "joined").exists)
+    folder = run.path / "disk3"
+    wait_until(lambda: cli("status", "--dir", folder).returncode == 0)
+    options = "--dir", folder, "--every", "10s", "--reduce", "instant"
+    archiver, handle = run.start(gridlink_command("archive", *options)), gridlink.RunHandle(folder)
+    wait_until(lambda: any(r.call for r in handle.status(60).ranks if "guest" in r.component))
+    if is_frozen:
+        archiver.pause()
+    (run.path / "attached").touch()
+    assert ("is dropped" in "".join(machine.result() for machine in machines)) == is_frozen
+    with pytest.raises(gridlink.ConfigError):
+        handle.last_status()
     if is_frozen:
         archiver.resume()
     assert archiver.wait() == is_frozen, archiver.output

@@ -225,3 +225,38 @@ def test_an_edit_has_it_join_once_more_for_its_peers_sake(start_run, recover):
     (run.path / "skip").unlink()
     job(run).result()
     assert notes(run, "log") == EVERY_READ and starts(run, 1) == 2
+
+
+@RECOVERIES
+def test_without_an_end_no_later_job_skips_a_rank_that_computes_on(start_run, recover):
+    """Each start makes three steps, so the crash lets the checkpoints pass rank 1."""
+    ocean = """
+        with join() as link:
+            for t in range(link.restart_time, 80 if os.path.exists("later") else 50, 10):
+                link.put("out", t, {"x": [float(t)]}), link.checkpoint(t + 10)
+    """
+    log = f"""
+        from gridlink.client import admin
+        from gridlink.cluster.metadata import COMMON, ENDED
+        with open(f"starts.{{rank}}", "a") as file:
+            file.write("x")
+        with join(2) as link:
+            for t in range(link.restart_time, link.restart_time + 30, 10):
+                if rank:
+                    link.detached or link.detach()
+                elif t == 20 and once("crashed"):
+                    while link.restart_time < 20 or not {IS_HEARD}:
+                        time.sleep(0.05)
+                    os.kill(os.getpid(), signal.SIGKILL)
+                else:
+                    link.get("ocean", t)
+                note(t), link.checkpoint(t + 10)
+    """
+    run = chain(start_run, recover, 90, log)
+    run.file.write_text(run.file.read_text().replace("run.end = 90\n", ""))
+    write(run, ocean=ocean)
+    job(run).result()
+    assert notes(run, "log", 1) == [0, 10, 20] and notes(run, "log")[-1] == 40
+    (run.path / "later").touch()
+    job(run).result()
+    assert notes(run, "log", 1)[3:] == ([30, 40, 50] if recover == "alone" else [20, 30, 40])

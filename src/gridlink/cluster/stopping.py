@@ -113,7 +113,8 @@ class Stopping:
             return
         request = self.request
         run = replace(view.run, stopping=True, failed=request.failed, finished=request.finished)
-        self._publish("run", replace(run, cut_short=request.cut_short, lost=self._lost, job=None))
+        run = replace(run, cut_short=request.cut_short, unsaved=request.unsaved)
+        self._publish("run", replace(run, lost=self._lost, job=None))
         brokers.changed = True
 
     def finish(self) -> None:

@@ -492,8 +492,14 @@ class PerMachineLauncher(Launcher):
             self._stop_run(keep_status=False, failed=lost, finished=not lost)
 
     def _stop_run(self, keep_status: bool, failed: str, finished: bool = False) -> None:
-        card = self._card
-        admin.stop(self.folder, via=card, keep_status=keep_status, failed=failed, finished=finished)
+        admin.stop(
+            self.folder,
+            via=self._card,
+            keep_status=keep_status,
+            failed=failed,
+            finished=finished,
+            unsaved=self._last_reads.unsaved(),
+        )
         self.await_stop()
 
     def _states(self, losses: Losses) -> tuple[set[str], str]:

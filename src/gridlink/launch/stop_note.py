@@ -25,6 +25,8 @@ class StopNote(Struct, frozen=True, kw_only=True):
     lost: bool = False
     """It was its loss."""
     cut_short: bool = False
+    unsaved: dict[str, int] = {}
+    """As in `RunRecord`."""
     error: str = ""
     """Why this machine's supervisor gave up, if it did."""
     generation: int = 0
@@ -44,6 +46,7 @@ def of(run: RunRecord, components: Mapping[str, ComponentRecord]) -> StopNote:
         failed=run.failed,
         lost=run.lost,
         cut_short=run.cut_short,
+        unsaved=run.unsaved,
         generation=run.generation,
         rewinds=run.rewinds,
         detached=tuple(name for name, each in components.items() if each.detached),

@@ -1,12 +1,13 @@
 """A rank's own record of how its process ended, since a pipe or a script may hide its status.
 
 The brokers cannot know it: a link ends in `finally` or `with`, long before the process does. A
-note is a word and a process id, to which the exit adds its status. A killed process adds nothing,
-so the word is written beforehand.
+note is a word and two process ids, to which the exit adds its status. A killed process adds
+nothing, so the word is written beforehand.
 """
 
 import atexit
 import os
+import re
 import sys
 from contextlib import suppress
 from functools import cache, wraps
@@ -23,6 +24,10 @@ OPEN, UNWINDING, ENDED = "open", "unwinding", "ended"
 """The link has not ended; it closed during an exception; it has ended in any other way."""
 DETACHING, RAISED = "detaching:", "raised:"
 """Before the life that has closed, and before the error that the program died of."""
+_ONE_PROGRAM = re.compile(
+    rb"/bin/sh\0-c\0(?!.*(?<![^\s\0])(?:\.|source|eval)\s)(?:[^;&|()`!\n]|>&)*"
+)
+"""The arguments of a shell that runs one program, and exits with that program's status."""
 _latest: dict[Path, "ExitNote"] = {}
 """Those of this process's last link as each rank."""
 
@@ -32,6 +37,8 @@ class Ending(NamedTuple):
     status: int | None
     """None if the process still runs, was killed, or left by C's `_exit`."""
     pid: int = 0
+    bearer: int = 0
+    """The outermost process whose exit status is known to be this rank's."""
 
 
 class ExitNote:
@@ -43,10 +50,10 @@ class ExitNote:
         self.is_orderly = False
         """Whether the link has closed, and not during an exception."""
         _latest[self._path] = self
-        self._is_pooled = START in os.environ and _is_worker()
-        if START in os.environ:
+        self._is_pooled = _is_worker()
+        if os.path.isdir(self._path.parent):  # It is supervised, even if its launcher drops START.
             _watch_quick_exits()
-        self.say(OPEN if START in os.environ and not self._is_pooled else "")
+        self.say("" if self._is_pooled else OPEN)
 
     def closing(self, life: int, unwinding: bool, detaches: bool) -> bool:
         """Before the brokers hear of it. False if a crash that follows might go unnoticed."""
@@ -63,7 +70,7 @@ class ExitNote:
         try:
             if word:
                 self._path.touch(0o600)
-                self._path.write_text(f"{word}@{os.getpid()}")
+                self._path.write_text(f"{word}@{os.getpid()}@{_bearer()}")
             elif self._word:
                 self._path.unlink(missing_ok=True)
         except OSError:
@@ -90,10 +97,10 @@ def read(folder: RunFolder, component: str, rank: int | None, start: str) -> dic
         with suppress(OSError, ValueError):
             if its_start in (start, "") and (text := note.read_text()):  # Launchers may drop it.
                 head, *statuses = text.split(" ")
-                word, _, pid = head.partition("@")
+                word, *pids = head.split("@")
                 status = int(statuses.pop()) if statuses else None
                 # A script may run several programs, and the word is then an earlier one's.
-                found[int(number)] = Ending("" if statuses else word, status, int(pid or 0))
+                found[int(number)] = Ending("" if statuses else word, status, *map(int, pids[:2]))
     return found
 
 
@@ -118,9 +125,21 @@ def _notes_of(folder: RunFolder, component: str, rank: int | None) -> list[Path]
 
 
 def _is_worker() -> bool:
-    """A pool of `multiprocessing` kills its workers once their work is done, which is no crash."""
+    """Whether it is a daemon of `multiprocessing`, as a pool's workers are.
+
+    Its parent kills such a process once the work is done, which is no crash.
+    """
     module = sys.modules.get("multiprocessing")
-    return bool(module and module.parent_process())
+    return bool(module and module.current_process().daemon)
+
+
+def _bearer() -> int:
+    """This process, or its parent if that is a shell which only passes its status on."""
+    with suppress(OSError):
+        parent = os.getppid()
+        if _ONE_PROGRAM.fullmatch(Path(f"/proc/{parent}/cmdline").read_bytes()):
+            return parent
+    return os.getpid()
 
 
 @cache
@@ -130,9 +149,11 @@ def _watch_quick_exits() -> None:
 
     @wraps(quick_exit)
     def noted_exit(status: int) -> NoReturn:
-        for note in list(_latest.values()):
-            note.add_status(status & 255)
-        quick_exit(status)
+        try:
+            for note in list(_latest.values()):
+                note.add_status(status & 255)
+        finally:
+            quick_exit(status)
 
     os._exit = noted_exit
 

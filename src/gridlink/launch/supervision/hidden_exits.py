@@ -20,7 +20,7 @@ class Fault(NamedTuple):
 
 def fault_of(ending: Ending, spec: ComponentSpec) -> Fault | None:
     """Why a rank whose process is gone has not itself ended well, however far it had come."""
-    word, status, _ = ending
+    word, status = ending.word, ending.status
     if word.startswith(RAISED):
         return Fault(f"had left on {word.removeprefix(RAISED)}")
     if status is None and word in (OPEN, UNWINDING):
@@ -29,7 +29,8 @@ def fault_of(ending: Ending, spec: ComponentSpec) -> Fault | None:
         return None
     if status is None:
         remedy = f"If that is how it ends, add {_KILLED} to `ok_statuses`."
-        return Fault("had been killed after it had ended its link, or had left by _exit", remedy)
+        what = "had been killed after it had ended its link, or had left by _exit or exec"
+        return Fault(what, remedy)
     if word == UNWINDING:
         return Fault(f"had left on an exception, and exited with {status}")
     remedy = f"If {status} means success, add it to `ok_statuses`."
@@ -38,11 +39,11 @@ def fault_of(ending: Ending, spec: ComponentSpec) -> Fault | None:
 
 def meant_closes(endings: Mapping[int, Ending], spec: ComponentSpec) -> dict[int, int]:
     """By rank, the lives that asked to detach and ended well, unless a sibling is failing."""
-    for word, status, _ in endings.values():
+    for word, status, *_ in endings.values():
         if word.startswith((UNWINDING, RAISED)) if status is None else not spec.is_ok(status):
             return {}
     return {
         rank: int(word.removeprefix(DETACHING))
-        for rank, (word, status, _) in endings.items()
+        for rank, (word, status, *_) in endings.items()
         if status is not None and word.startswith(DETACHING)
     }
