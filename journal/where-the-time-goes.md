@@ -9,3 +9,157 @@ One host cannot answer these. Its 960 ranks share 32 cores, its brokers share on
 | How long does Halvard take inside a scheduler's job, and with `recover = "together"`, beside the hardware's limit? | 60 |
 | In each phase, do the machines compute, send, write or wait? | 60 |
 | Which machines finish last, and why? | 60 |
+
+## The runs
+
+Commit 47c504fe ran Halvard on 60 virtual machines of one core each: 960 model ranks, eight archiver ranks and the viewer. In each step the
+models put 193 MB, of which 138 MB are not land and are kept twice. There were six runs, in turns: three in a scheduler's job
+(`PBS_JOBID` was set), and three in a job with `recover = "together"`. Each checked 2.8 billion values, and none was wrong. No run hung.
+
+A run had 12 steps to warm up, 72 steps in which the models only fill, exchange and check their fields, and 12 steps with 2 s of work. Twelve *free*
+steps, which have the work and no coupler, took turns with those. Every step ends with a global sum. Checkpoints and daily means come every 48 steps.
+
+**Treat the tails with care.** These machines share their hosts, which took 8–9% of each core away during the exchanges, and from single machines up to a
+second in one step. Linux counts that as *steal*. Their speeds also differ by a factor of two.
+
+## The table: in a scheduler's job
+
+Figures are means of the three runs, and of the steps in them. A machine has finished a phase when all its ranks have.
+
+| | Start | Join and planning | A step that only exchanges | A step with 2 s of work | The end |
+| --- | --- | --- | --- | --- | --- |
+| From | The commands' start | The last call of `join` | The sum before it | The sum before it | The last sum |
+| Until | Ranks call `join` | Their first frames | They reach the next sum | They reach the next sum | The command exits |
+| **It took** | **26.3 s** | **2.4 s** | **717 ms** | **3,661 ms** | **10.4 s** |
+| In each run | 27.5, 28.3, 23.2 | 2.3, 2.4, 2.6 | 649, 703, 800 | 3,385, 3,949, 3,650 | 9.3, 12.5, 9.2 |
+| **[The limit](#the-limit)** | **5.5 s** | **0.06 s** | **81 ms** | **1,970 ms** | **1.7 s** |
+| Times the limit | 4.8 | 40 | 8.9 | 1.9 | 6.1 |
+| Half of the machines had finished | 14.4 s | 1.1 s | 288 ms | 2,411 ms | 9.7 s |
+| 90% had | 16.4 s | 1.4 s | 464 ms | 2,643 ms | 9.8 s |
+| The last had | 26.3 s | 2.4 s | 709 ms | 3,658 ms | 10.4 s |
+| The long tail | 9.9 s | 1.0 s | 245 ms | 1,015 ms | 0.6 s |
+| A put: p50, p99, worst, ms | | | 77, 335, 2,084 | 82, 372, 830 | |
+| A get: p50, p99, worst, ms | | | 34, 386, 1,728 | 39, 436, 841 | |
+| **Shares of the time up to the 90%** | | | | | |
+| Computing in ranks | 36% | 7% | 13% | 73% | 18% |
+| (of that, in Gridlink's calls) | | | (8%) | (1%) | |
+| Computing in brokers, with their writes | 6% | 18% | 22% | 5% | 4% |
+| Computing in supervisors, etcd and consumers | 6% | 0% | 0% | 0% | 3% |
+| Computing in kernel threads | 1% | 2% | 3% | 2% | 1% |
+| Sending and receiving, in the network's tunnel | 2% | 11% | 12% | 4% | 2% |
+| Waiting for the disk | 0% | 1% | 1% | 0% | 0% |
+| Waiting for other machines | 44% | 53% | 37% | 9% | 67% |
+| For what | The seeds, then the last rank | The plan and the first puts | Holders 4%, frames 8%, the sum 26% | Holders 1%, the sum 7% | The last rank's exit |
+| Steal | 3% | 6% | 9% | 5% | 4% |
+| The measuring itself | 2% | 2% | 2% | 2% | 2% |
+| **[Why the last was last](#the-last-machines)** | A slow machine | More work | Steal, or a slow machine | The same | It waited for a slow machine, or was one |
+
+The start, the planning, those 84 steps and the end add up to **126, 141 and 136 s, against a limit of 37 s.**
+
+## The same with `recover = "together"`
+
+| | Start | Join and planning | A step that only exchanges | A step with 2 s of work | The end |
+| --- | --- | --- | --- | --- | --- |
+| **It took** | **25.6 s** | **2.0 s** | **422 ms** | **3,236 ms** | **8.3 s** |
+| In each run | 25.5, 23.2, 28.2 | 2.3, 1.9, 1.8 | 448, 428, 391 | 3,027, 3,639, 3,042 | 8.5, 9.8, 6.6 |
+| **The limit** | **5.5 s** | **0.06 s** | **78 ms** | **1,967 ms** | **1.7 s** |
+| Times the limit | 4.7 | 35 | 5.4 | 1.6 | 4.9 |
+| Half of the machines had finished | 15.4 s | 0.7 s | 148 ms | 2,220 ms | 7.5 s |
+| 90% had | 17.3 s | 1.1 s | 262 ms | 2,387 ms | 7.6 s |
+| The last had | 25.6 s | 2.0 s | 415 ms | 3,230 ms | 8.3 s |
+| The long tail | 8.3 s | 0.9 s | 153 ms | 843 ms | 0.7 s |
+| A put: p50, p99, worst, ms | | | 21, 148, 629 | 21, 176, 540 | |
+| A get: p50, p99, worst, ms | | | 23, 257, 833 | 24, 322, 604 | |
+| **Shares of the time up to the 90%** | | | | | |
+| Computing in ranks | 34% | 8% | 19% | 80% | 24% |
+| (of that, in Gridlink's calls) | | | (10%) | (1%) | |
+| Computing in brokers, with their writes | 5% | 17% | 7% | 2% | 4% |
+| Computing in supervisors, etcd and consumers | 6% | 0% | 0% | 0% | 4% |
+| Computing in kernel threads | 1% | 2% | 3% | 1% | 1% |
+| Sending and receiving, in the network's tunnel | 2% | 6% | 14% | 4% | 2% |
+| Waiting for the disk | 0% | 0% | 0% | 0% | 0% |
+| Waiting for other machines | 47% | 58% | 46% | 7% | 59% |
+| For what | As above | As above | Holders 5%, frames 9%, the sum 32% | Holders 1%, the sum 6% | As above |
+| Steal | 4% | 6% | 8% | 4% | 4% |
+| The measuring itself | 2% | 2% | 2% | 2% | 2% |
+
+The last machines were last for the same reasons. The phases add up to **105, 109 and 101 s, against a limit of 36 s.**
+
+## Coupling overhead
+
+The working step looks close to its limit only because most of it is the models' work. What counts is the time beyond a free step.
+
+| ms | In a job | With `together` |
+| --- | --- | --- |
+| A free step | 3,242 | 2,980 |
+| What coupling added, with its 95% interval | 419 ± 280, or 13% | 256 ± 283, or 9% |
+| What it added until half of the machines had finished, in each run | 280, 298, 283 | 128, 141, 117 |
+| The limit for that | 60 | 57 |
+
+A free step has nearly the same long tail as a coupled one, 956 and 766 ms, and that noise makes the second row rough. The third row repeats well, so use it to
+compare builds. One of the 12 working steps has a checkpoint and daily means, which is four times their real share.
+
+## The limit
+
+Plain Python measured each machine before and after the runs. For the network the machines formed 30 pairs, which all sent at once.
+6.9 MB is what an ocean machine without land puts in a step. Each machine gave its median of 5 to 200 tries.
+
+| ms, before; after | The median machine | The 90th percentile | The slowest |
+| --- | --- | --- | --- |
+| A round trip | 1.8; 1.4 | 3.2; 2.5 | 7.1; 4.0 |
+| Send 6.9 MB, and get an answer | 45; 41 | 70; 70 | 155; 138 |
+| The same, with both ends appending and syncing it first | 66; 60 | 87; 96 | 188; 150 |
+| Append and sync 4 kB | 0.23; 0.21 | 0.30; 0.27 | 0.42; 0.50 |
+| Append and sync 6.9 MB | 15; 16 | 20; 19 | 23; 37 |
+| Overwrite and sync 6.9 MB | 3.0; 3.6 | 4.5; 5.2 | 14; 14 |
+| Copy 6.9 MB in memory | 0.8; 0.7 | 1.1; 1.0 | 1.9; 1.7 |
+| Start Python, import numpy and the client, and exit (a mean of four, afterwards only) | 345 | 437 | 839 |
+
+The limits are those of the median machine.
+
+- **An exchange: 57 ms, or 60 with a sync.** That ocean machine sends 8.7 MB: the second copy and its readers' rows. At the measured 160 MB/s that takes 54 ms.
+  One copy in memory and one round trip add 3 ms. A sync that overwrites adds 3 more. On the slowest link the same count gives about 190 ms.
+- **A step** adds the models' own processor time on a machine: 21 ms to fill and check the fields, or 1,910 ms with the work.
+- **The start** is 16 starts of Python on one core. **The end** is the 1.7 s that a median machine's ranks took to close and exit.
+- **Join and planning** is given one exchange. Computing the weights is not counted, so that limit is too low.
+
+## The last machines
+
+- **The start.** No machine starts its ranks for the first 7–9 s, while the seeds form etcd and elect a coordinator. Machine 0 was then last in all six runs.
+  It is a seed, and it is slow: Python starts there in 0.81 s. Its ranks needed 10 s of processor time to reach `join`, against 5.7 s on the median machine.
+- **Join and planning.** Machine 59 was last in all six runs. It has ice ranks and the viewer, and it sent 36 MB in that phase, while an average machine had sent 6 MB by the 90%.
+- **The steps that only exchange.** Of 432 steps, the last machine lost over a fifth of the step to steal in 287. In 58 others it waited that long for a holder or a frame. In the
+  remaining 87 it was busy, and in 73 of those it was machine 0. A step's length follows the largest steal on any machine, with a correlation of 0.91 in a job and 0.95 with `together`.
+  In the tenth of the steps with the least steal, a step still took 488 and 265 ms.
+- **The working steps.** The last machine was hardly ever idle, and lost 22–26% to steal. Machine 0 or 34 was last in 51 of 72 coupled steps, and in 45 of 72 free ones.
+  These two were also the slowest to start Python.
+- **The end.** The median machine's ranks were gone after 2.1 s, and the last machine's after 5–10 s. All commands wait for those, and exit 2–3 s later.
+- **No fault was given,** and the coordinator never changed. Yet shards moved 2, 6 and 8 times in a job, and 0, 2 and 0 times with `together`. Half of the moves took a copy from a holder with a slow
+  processor. The other half gave one to such a holder as soon as it counted as well again. One shard moved five times in 40 s, and a move took up to 14 s to copy its backlog.
+
+## What to speed up first
+
+1. **The brokers' work in a scheduler's job.** A broker uses 111 ms of its core in each step there, and 24 ms with `together`. The ranks' calls use 36 and 26 ms.
+   That is the main reason why the median machine takes 288 ms instead of 148. The disk is not the cause: machines wait for it for 1% of the time, and syncing
+   costs the bare probe 20 ms. In a job every put goes by the log, and the courier sent no bundle, against 25,000 with `together`. On six brokers, Python's main thread had 39–52% of the
+   processor time. A machine also makes 85 flushes in a step, and writes 8.7 MB for the 4.6 MB that it holds. So keep a job's puts on the native path, and write each piece once, in place.
+2. **The bytes sent, and the ranks' calls.** With `together` the median machine is within twice the limit. What is left there is the tunnel, at 39 ms a step, then the calls and the broker.
+3. **Holders that stall.** After the 90% comes another third of an exchanging step. Most of that is the hosts' doing, and a global sum waits for a stalled machine with any coupler. But Gridlink can stop giving
+   copies back to a machine that was slow a few seconds ago. What those moves cost was not measured apart.
+4. **The start and the end.** Ranks could load while the seeds meet, which would save up to 8 s of 26. That matters only for short jobs.
+
+## How it was measured, and what was not
+
+The runs were `benchmarks.scale demo`, with throwaway additions. Each rank noted the time and its processor time around every call. On each machine a sampler
+read the processor clocks of all the run's processes and of the kernel's threads every 20 ms, with the idle, disk-wait and steal times in `/proc/stat`.
+The machines' clocks were compared before each run.
+
+- The tunnel's share is the busy time that none of those had. It is 2% even in a free step. Time in a rank's or broker's own socket calls counts as its computing.
+- Idle time in a step counts as waiting for holders until the machine's last put returns, for frames until its last get returns, and then for the sum. What the other phases wait for
+  was read from the samples' order and the logs.
+- A rank leaves the demo's global sum 14–17 ms after the first rank does, or 110 ms at the p99. Steps include that.
+- The benchmark's own pause after the first frames is left out, and so are the steps that warm up.
+- A step with a checkpoint and daily means took 748, 1,574 and 880 ms in a job, and 1,198, 1,103 and 610 ms with `together`. The means above include it.
+- The machines share no folder, so the archiver checked its means and wrote no files. Under `together` the demo's consumers needed `checkpoint_every`.
+- A sync on these disks takes 0.2 ms. A parallel file system, and nodes with a core for each rank, remain unmeasured. There the disk may well come first.
+- A seventh, shorter run sampled six brokers with py-spy. On one core half of its samples fell on two calls that wake another thread or process, so that profile was not used.
