@@ -32,7 +32,7 @@ begins, because that call may wait for credit from a reader that waits for the w
 
 | Case | Choice, and why |
 | --- | --- |
-| A model with checkpoints skips its replay, by `next_time(output)` | Its next get vouches. Otherwise it waits for a partner that waits for it (`next_time_unheeded`). The price: a model that asks, gets, and then replays all the same is not protected |
+| A model with checkpoints skips its replay, by `next_time(output)` | Its next get vouches. Otherwise it waits for a partner that waits for it (`next_time_unheeded`). The price: a model that asks, gets, and then replays all the same is not protected for the first two puts of its replay |
 | Let a get vouch if no earlier life made that read | Not built. That is in doubt after a machine's loss. And a rank whose own get returns may then wait in MPI, at every restart |
 | Let the coordinator lift the edge when it finds a cycle | Not built. It takes seconds, and cannot see a wait in MPI |
 | A replay that did not wait, and differs | Its get first raised the mismatch at once. That would have broken models that catch it at the receipt. Now only a get that fails in a cycle does |
@@ -61,6 +61,18 @@ while that rank's answer was held up by a partition. It now leads only through a
 (`half_joined`). A slow rank of a model that goes on makes the same calls.
 
 An edit carries the first withheld put over to the new ranks. It was at first refused instead, which stopped a run whose rank had only joined, and had then been stopped.
+
+## Five mixes that a second reader found
+
+Each gave a mixed frame with real ranks, and has a test in `tests/runs/test_vouching.py`.
+
+| How | Now |
+| --- | --- |
+| A replay with `wait=False` differed. Before it raised, a new put of another output, or a get without checkpoints, vouched for it | A rank says nothing while a replay in flight may raise. What it has passed meanwhile is told with the answer |
+| A rank caught `ReplayMismatch` and closed, as C and Fortran models do. That vouched for its other outputs | A close that breaks off a replay vouches for none |
+| A model with checkpoints asked `next_time(output)`, as for its log, made a get, and replayed | A get that an earlier life has made vouches only up to the first put after its time. Vouching for less could hang a model whose put precedes its get, and which then waits in MPI |
+| An edit left one rank, which needs no vouching, and the withheld step was served | The edit begins a launch, and a single rank that has launches vouches too |
+| A restart spared a detached rank, and the coordinator asked only whether that rank was replaced | It asks up to the first rank that has not detached |
 
 ## After an unclean end
 

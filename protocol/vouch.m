@@ -18,6 +18,7 @@ var
     to_put, to_get: Time;                 -- this life's next
     next, kept: Time;                 -- the shard's first missing put: now, and when this life joined
     vouched: Time;
+    got: Time;                        -- earlier lives have made the gets before this
     skips, detached: boolean;         -- `skips`: it has asked next_time(output), and replays nothing
   end;
   has_crashed, over: boolean;
@@ -53,7 +54,10 @@ ruleset m: Model; r: Rank do alias own: ranks[m][r] do
 
   rule "a rank begins a get" !is_to_put(m, r) & !own.detached & own.to_get <= STEPS ==> begin
     if CHECKPOINTS ? own.skips & FLAW != next_time_unheeded : FLAW != gets_never_vouch then
-      own.vouched := STEPS + 1;
+      -- A repeated get vouches only up to the first put after it.
+      if own.to_get >= own.got | own.to_get >= STEPS then own.vouched := STEPS + 1;
+      elsif own.vouched < own.to_get + 2 then own.vouched := own.to_get + 2;
+      end;
     end;
     if own.to_get <= LAG | is_served(1 - m, r, own.to_get - LAG) then own.to_get := own.to_get + 1; end;
   end;
@@ -68,7 +72,7 @@ ruleset first_skips: boolean; second_skips: boolean do
   rule "both models crash" !has_crashed ==> begin
     has_crashed := true;
     for m: Model do for r: Rank do alias own: ranks[m][r] do
-      own.kept := own.next; own.vouched := 1;
+      own.kept := own.next; own.vouched := 1; own.got := own.to_get;
       if CHECKPOINTS then
         own.skips := m = 0 ? first_skips : second_skips;
         own.to_put := own.skips ? own.next : 1; own.to_get := 1;

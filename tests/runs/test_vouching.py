@@ -9,6 +9,7 @@ import pytest
 
 import gridlink
 from gridlink.client import admin
+from gridlink.wire import messages as m
 from tests.harness import PATIENCE, gridlink_command, wait_until
 from tests.runs.mishaps import cut_power
 from tests.runs.stories import (
@@ -184,13 +185,89 @@ def test_a_model_that_never_vouches_is_told_how_to(story):
         south.get("air", 0)
 
 
-def test_a_get_that_cannot_end_raises_the_mismatch_of_a_put_that_did_not_wait(story):
-    _, south, air = two_way(story, checkpoint_every=100)
+@pytest.mark.parametrize("settings", [{}, {"checkpoint_every": 100}], ids=["none", "checkpoints"])
+def test_a_get_that_cannot_end_raises_the_mismatch_of_a_put_that_did_not_wait(story, settings):
+    _, south, air = two_way(story, **settings)
     put_other_values(south, 0, wait=False)
     with pytest.raises(gridlink.ReplayMismatch):
         south.get("air", 0)
     with pytest.raises(gridlink.Deadlock):
         air.result()
+
+
+@pytest.mark.parametrize("settings", [{}, {"checkpoint_every": 100}], ids=["none", "checkpoints"])
+def test_a_get_vouches_once_a_replay_that_did_not_wait_is_accepted(story, settings):
+    _, south, air = two_way(story, **settings)
+    south.put("out", 0, {"x": values(0, SOUTH)}, wait=False)
+    read(south, 0, input="air", cells=SOUTH), air.result()
+
+
+def crash_after_gets(story, **use):
+    """In each step the ocean gets and then puts. Only its southern rank has put step 20."""
+    run = story(model("ocean", puts=True, reads={"air": use}, **OCEAN) + TWO_WAY, brokers=4)
+    air, south, north = run.link("air", broker="b2"), ocean(run, 0), ocean(run, 1)
+    for t in 0, 10, 20:
+        put(air, t)
+        for link in south, north:
+            for time in range(link.next_time("air"), t + 1, use.get("every", 10)):
+                link.get("air", time)
+        put(south, t, cells=SOUTH)
+        if t < 20:
+            put(north, t, cells=NORTH), read(air, t)
+    south.abort(), north.abort()
+    return run, air
+
+
+@pytest.mark.parametrize("use", [{}, {"every": 5, "between": "hold"}], ids=["plain", "between"])
+def test_a_model_may_ask_next_time_and_then_replay_from_its_checkpoint(story, use):
+    run, air = crash_after_gets(story, **use)
+    south, north = ocean(run, 0), ocean(run, 1)
+    assert south.next_time("out") == 30
+    south.get("air", 0), put(south, 0, cells=SOUTH)
+    put(north, 0, 10, cells=NORTH), put_other_values(north, 20)
+    awaits_vouching(run, Pending(air.get, "ocean", 20))
+    air.abort()
+
+
+def test_repeated_gets_vouch_for_the_puts_that_a_model_leaves_out(story):
+    run, air = crash_after_gets(story)
+    south, north = ocean(run, 0), ocean(run, 1)
+    south.next_time("out"), put(north, 0, 10, 20, cells=NORTH)
+    read(south, 0, 10, 20, input="air", cells=SOUTH), read(air, 20)
+
+
+def crash_with_two_outputs(story, *saved):
+    """The southern rank had put step 0 of these outputs. The northern one puts other values."""
+    text = model("ocean", puts=True, **OCEAN) + table("components.ocean.outputs.ice", every=10)
+    reads = {"ocean": {}, "ice": {"from": "ocean.ice"}}
+    run = story(text + 'fields.x = { units = "1" }\n' + model("air", reads=reads), brokers=4)
+    air, south, north = run.link("air", broker="b2"), ocean(run, 0), ocean(run, 1)
+    for output in saved:
+        south.put(output, 0, {"x": values(0, SOUTH)})
+    south.abort(), north.abort()
+    north = ocean(run, 1)
+    for output in "out", "ice":
+        north.put(output, 0, {"x": values(0, NORTH) + 1})
+    return run, air, ocean(run, 0)
+
+
+def test_a_new_put_does_not_vouch_for_another_output_s_replay_that_may_raise(story):
+    run, air, south = crash_with_two_outputs(story, "out")
+    replay = put_other_values(south, 0, wait=False)
+    south.put("ice", 0, {"x": values(0, SOUTH) + 1})
+    get = awaits_vouching(run, Pending(air.get, "ocean", 0).still_waits())
+    with pytest.raises(gridlink.ReplayMismatch):
+        replay.wait()
+    put(south, 10, cells=SOUTH), get.result()
+
+
+def test_a_close_after_a_mismatch_vouches_for_no_other_output(story):
+    run, air, south = crash_with_two_outputs(story, "out", "ice")
+    with pytest.raises(gridlink.ReplayMismatch):
+        put_other_values(south, 0)
+    south.close()
+    awaits_vouching(run, Pending(air.get, "ice", 0).still_waits())
+    air.abort()
 
 
 @pytest.mark.parametrize("way", ["a later put", "a close", "a put after a mismatch"])
@@ -216,6 +293,24 @@ def test_a_rank_that_restarts_alone_waits_for_no_replay(story, peer):
     put(south, 0, 10, cells=SOUTH), put(north, 0, cells=NORTH), north.abort()
     {"lives on": int, "has finished": south.close, "has detached": south.detach}[peer]()
     put(ocean(run, 1), 0, 10, cells=NORTH), read(air, 0, 10)
+
+
+def test_a_restart_that_spares_a_detached_rank_ends_the_launch_all_the_same(story):
+    """The last rank had yet to join when its model was restarted, and comes back first."""
+    text = model("ocean", 3, puts=True, reads={"air": {}}, checkpoint_every=100) + TWO_WAY
+    run, cells = story(text, brokers=4), (INDEX[:1], INDEX[1:2], NORTH)
+
+    def join(rank):
+        return run.link("ocean", rank, f"b{rank}", cells=cells[rank])
+
+    air, spared, middle = run.link("air", broker="b2"), join(0), join(1)
+    put(spared, 0, cells=cells[0]), spared.detach(), spared.close()
+    put(middle, 0, cells=cells[1]), middle.abort()
+    restart = m.Relaunch(1, {"ocean": [1, 2]}, 7, 1)
+    admin.tell(run.folder, restart, PATIENCE)
+    join(2).put("out", 0, {"x": values(0, NORTH) + 1})
+    get = Pending(air.get, "ocean", 0).still_waits()
+    put(join(1), 0, cells=cells[1]), get.result()
 
 
 def test_a_rank_that_closed_on_an_error_is_blamed(story):
@@ -268,6 +363,17 @@ def test_a_step_stays_withheld_over_an_edit(story):
         put_other_values(south, 10)
     awaits_vouching(run, get)
     put(south, 20, cells=SOUTH), get.result()
+
+
+def test_it_stays_withheld_if_the_edit_leaves_one_rank(story):
+    run = withhold_a_step_and_stop(story, pair({"ranks": 2}))
+    edit(run, pair()).up()
+    air, whole = run.link("air", broker="b2"), run.link("ocean")
+    get = awaits_vouching(run, Pending(air.get, "ocean", 10))
+    with pytest.raises(gridlink.ReplayMismatch):
+        whole.put("out", 10, {"x": values(10) + 1})
+    awaits_vouching(run, get)
+    put(whole, 20), get.result(), read(air, 20)
 
 
 MODEL = """

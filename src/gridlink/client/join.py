@@ -321,7 +321,7 @@ def enter(
         with signals.held:
             call = session.submit(join, m.Joined, rank_carryover or registered)
             joined = session.wait(call, patience=patience)
-            session.vouching.begin(joined, bool(spec.checkpoint_every))
+            session.vouching.begin(joined, spec)
             if session.is_detached and spec.may_lose_ranks and session.left_at is None:
                 take_no_more(session)  # Its first get may end it, with no close.
         begins = _await_start(session, patience) if guest else None

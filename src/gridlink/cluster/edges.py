@@ -25,12 +25,16 @@ from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire import messages as m
+from gridlink.wire.records import ComponentRecord
 
 
-def needs_vouching(spec: ComponentSpec) -> bool:
-    """Whether the component's restart could mix two lives in a read, against its user's wish."""
+def needs_vouching(spec: ComponentSpec, record: ComponentRecord) -> bool:
+    """Whether the component's restart could mix two lives in a read, against its user's wish.
+
+    A single rank has launches only if an edit has given it the withheld puts of several.
+    """
     may_replay = bool(spec.outputs) and not spec.restarts_at_cut
-    return may_replay and spec.ranks > 1 and spec.replay != "keep-first"
+    return may_replay and (spec.ranks > 1 or record.launch > 0) and spec.replay != "keep-first"
 
 
 class Launch(Struct):
@@ -111,9 +115,9 @@ class Edges:
 
     def begin_life(self, component: str, rank: int, lives: list[int]) -> None:
         """Put a rank's new life, which `lives` already counts, in this launch or in a new one."""
-        if not needs_vouching(self._view.specs[component]):
-            return
         record, launch = self._view.components[component], self._launches.get(component)
+        if not needs_vouching(self._view.specs[component], record):
+            return
         now = record.launch, record.restarts, self._view.run.fence
         if launch is None and not record.launch and sum(lives) == 1:  # Nothing has been put yet.
             self._launches[component] = Launch(*now, set())
@@ -127,9 +131,17 @@ class Edges:
         self._add(component, {rank})
 
     def _is_replaced(self, component: str, launch: Launch, lives: list[int]) -> bool:
-        """Whether a supervisor has restarted the model. It replaces all ranks, so any one tells."""
-        rank = next(iter(launch.ranks), None)
-        return rank is not None and self._view.was_replaced(component, rank, lives[rank])
+        """Whether a supervisor has restarted the model.
+
+        It spares only ranks that have detached, so any other rank's life tells.
+        """
+        detached = self._view.components[component].detached_ranks
+        for rank in launch.ranks:
+            if self._view.was_replaced(component, rank, lives[rank]):
+                return True
+            if rank not in detached:
+                break
+        return False
 
     def hear(self, report: m.VouchingReport, is_current: Callable[[m.RankVouching], bool]) -> None:
         """`is_current` says whether the registry, too, takes a rank's life to be as reported."""

@@ -22,7 +22,7 @@ def puts_to_show(view: ClusterMetadata, state: ShardState) -> Iterator[m.ShowPut
     """The writes by which the shard catches up with the coordinator's records."""
     for component, spec in view.spec.components.items():
         record = view.components[component]
-        if not needs_vouching(spec):  # Its `replay` may have changed since the last job.
+        if not needs_vouching(spec, record):  # Its `replay` may have changed since the last job.
             show = m.ShowPuts(component, m.ANY, {})
         elif record.unvouched is not None:
             show = m.ShowPuts(component, record.launch, record.unvouched)
@@ -49,7 +49,7 @@ class VouchingReports:
 
     def _has_edge(self, component: str) -> bool:
         record = self._view.components.get(component)
-        if record is None or not needs_vouching(self._view.specs[component]):
+        if record is None or not needs_vouching(self._view.specs[component], record):
             return False
         return record.unvouched != {} or self._newest(component) > record.launch
 

@@ -249,7 +249,11 @@ class Edit:
         undone_by = old.undone_by if same_ranks else {}
         if old.detached and old.undone_by and not same_ranks:
             undone_by = dict.fromkeys(range(spec.ranks), max(old.undone_by.values()))
+        members = self._stored_run.ranks(name).values() if known else ()
+        withholds = any(s.withheld_from < s.next for each in members for s in each.streams.values())
         return ComponentRecord(
+            launch=int(withholds),
+            unvouched=None if withholds else {},
             checkpoint=time,
             inherited=time,
             checkpoints=cuts,
