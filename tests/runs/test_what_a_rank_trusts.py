@@ -118,6 +118,8 @@ def test_a_frame_that_is_built_in_place_keeps_its_rows(story, meanwhile, monkeyp
             run.kill_broker(far := run.holders("air")[1])
             wait_until(lambda: far not in run.holders("air"))
         successor = run.link("air", broker="b3")
+        assert successor.next_time("ocean") == 30  # That get has not returned.
+        read(successor, 30)
         for later in range(40, 200, 10):
             put(ocean, later), read(successor, later)
         targets.append(into["x"])
@@ -130,6 +132,13 @@ def test_a_frame_that_is_built_in_place_keeps_its_rows(story, meanwhile, monkeyp
     assert np.shares_memory(targets[0], array)
 
 
+def replace_and_read_to_30(run):
+    """Only the lost broker could see that the get at t=20 returned, so that read may come again."""
+    successor = run.link("air", broker="b1")
+    assert (first := successor.next_time("ocean")) in (20, 30)
+    read(successor, *range(first, 40, 10))
+
+
 @pytest.mark.parametrize("fault", ["kill_broker", "pause_broker"])
 def test_a_replaced_rank_reads_nothing_from_the_board_of_a_lost_broker(story, fault):
     run = story(pair(**BUNDLED), brokers=4)
@@ -140,7 +149,7 @@ def test_a_replaced_rank_reads_nothing_from_the_board_of_a_lost_broker(story, fa
         wait_until(lambda: not old._poller.wait(0) and flow.cursor.is_saved())
         wait_until(lambda: flow.source.await_rows(30, 0))
         getattr(run, fault)("b3")
-        read(run.link("air", broker="b1"), 30)
+        replace_and_read_to_30(run)
         with pytest.raises(gridlink.UsageError, match="has taken its place"):
             old.get("ocean", 30)
 
@@ -154,7 +163,7 @@ def test_a_replaced_rank_that_is_cut_off_reads_nothing_from_its_frozen_broker(st
         wait_until(lambda: not old._poller.wait(0) and flow.cursor.is_saved())
         wait_until(lambda: flow.source.await_rows(30, 0))
         run.pause_broker("b3")
-        read(run.link("air", broker="b1"), 30)
+        replace_and_read_to_30(run)
         cut_off.setattr(old._poller, "wait", lambda *_: time.sleep(0.001))
         with pytest.raises(gridlink.Timeout):
             old.get("ocean", 30, timeout=1)
