@@ -15,7 +15,7 @@ from gridlink.cluster.stopping import Stopping
 from gridlink.cluster.store import etcd_store
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.util import mounts
-from gridlink.wire import identity
+from gridlink.wire import identity, seal
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.records import DiskState, Placement, RunRecord
@@ -157,7 +157,7 @@ def test_a_cloned_volume_is_not_a_second_mount(monkeypatch, tmp_path, kind, is_s
     other.symlink_to(one) if is_same else other.mkdir()
     table = dict.fromkeys(folders, mounts.Mount(os.sep, kind, []))
     monkeypatch.setattr(mounts, "mounts_of", lambda _: table)
-    assert identity._same_folder(*folders) == is_same
+    assert seal.is_same_folder(*folders) == is_same
     assert not any(other.iterdir())
 
 
