@@ -60,9 +60,11 @@ def test_a_replay_keeps_its_round_off_whatever_fails(fault, durability, large):
             world.upgrade()
             assert world.strike(fault, *moment)
             world.end()
-            # For all that its shards know, the air had read as far as the ocean may be ahead.
+            # The air did not close, so it may have made the read at t=7. After a power cut, it
+            # may have read as far as the ocean may be ahead, for all that its shards know.
             ahead = world.scenario.run.components["air"].inputs[INPUT].max_behind
-            assert 7 <= world.reads("air", todays=True)[0] <= 7 + ahead
+            latest = 7 + ahead if fault == "power cut" else 8
+            assert 8 <= world.reads("air", todays=True)[0] <= latest
             assert bool(pulls) == large
 
         upgrade(durability, seed, large).play(script)
