@@ -18,8 +18,8 @@ from tests.runs.test_edits import edit
 from tests.runs.test_rewind_past_an_edit import job, source
 
 
-def content(folder):
-    """All that the next job depends on, but for the run's identity."""
+def content(folder, earlier_starts):
+    """All that the next job depends on, but for the run's identity and a new start's random id."""
     if not folder.path.exists():
         return None
     complete(folder)
@@ -27,7 +27,9 @@ def content(folder):
     files = {
         f.relative_to(folder.path): f.read_bytes() for p in patterns for f in folder.path.glob(p)
     }
-    return view.spec, replace(view.run, identity=None), view.components, view.placements, files
+    starts = tuple(s if s in earlier_starts else replace(s, id="") for s in view.run.start_list)
+    run = replace(view.run, identity=None, start_list=starts)
+    return view.spec, run, view.components, view.placements, files
 
 
 def kill_at_each_change(command, path):
@@ -38,9 +40,10 @@ def kill_at_each_change(command, path):
         "branch": lambda: branch(folder, child, 40),
         "edit": lambda: carry_over(load(path / "run.toml"), folder, new_cells=False),
     }[command]
+    earlier_starts = StoredRun(folder).view.run.start_list
 
     def state():
-        return content(folder), content(child)
+        return content(folder, earlier_starts), content(child, earlier_starts)
 
     shutil.copytree(folder.path, kept)
     nothing, _, everything, outcomes = state(), act(), state(), [0, 0]
