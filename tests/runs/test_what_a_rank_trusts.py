@@ -135,7 +135,8 @@ def test_a_frame_that_is_built_in_place_keeps_its_rows(story, meanwhile, monkeyp
 def replace_and_read_to_30(run):
     """Only the lost broker could see that the get at t=20 returned, so that read may come again."""
     successor = run.link("air", broker="b1")
-    assert (first := successor.next_time("ocean")) in (20, 30)
+    first = successor.next_time("ocean")
+    assert first in (20, 30)
     read(successor, *range(first, 40, 10))
 
 
