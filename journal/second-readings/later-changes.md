@@ -58,5 +58,10 @@ None of these was a fault of the product. The replacements need a reader of thei
 **A weak test remains.** `test_a_frame_that_is_built_in_place_keeps_its_rows` still passed with both of the waits in `broker/exchange/pins.py`
 switched off. So did its form in 0.7.0, against 0.7.0's source. The cause was not looked for.
 
-One failure of that run was the product's: after a supervisor's restart, a read mixed two lives. It had been
-[mended](../the-edge-of-a-restart.md) by then, and its test now forces the order of joins that showed it.
+## Failures that were the product's
+
+- **A rank at its limit of open files failed at an input's first get.** The check of a stand-in's region opened the producer's note, and `open`
+  raises `EMFILE` even for a file that does not exist. `read_note` now asks first whether there is a note, which takes no descriptor. The test,
+  in `runs/test_limits_and_threads.py`, is unchanged. A reader of a stand-in that does put only a region still needs one descriptor for that get.
+- **After a supervisor's restart, a read mixed two lives.** That had been [mended](../the-edge-of-a-restart.md) by then, and its test now forces
+  the order of joins that showed it.

@@ -94,8 +94,9 @@ def write_note(folder: Path, component: str, note: RegionNote) -> None:
 
 def read_note(folder: Path, component: str) -> RegionNote | None:
     """The stand-in writes a damaged note again when it next joins."""
-    with suppress(FileNotFoundError, DecodeError):
-        return json.decode(_file(folder, component).read_bytes(), type=RegionNote)
+    if (file := _file(folder, component)).exists():  # A rank may have no descriptor to spare.
+        with suppress(FileNotFoundError, DecodeError):
+            return json.decode(file.read_bytes(), type=RegionNote)
     return None
 
 
