@@ -21,6 +21,7 @@ describes today's system.
 - [How a direction is blended](directions.md)
 - [Rows before their piece](rows-before-their-piece.md)
 - [The cases beside the usual one](wide-cases.md)
+- [A rank's direct inputs share its connections](shared-connections.md)
 - [Checkpoints off the models' path](checkpoints-off-the-path.md)
 - [What a checkpoint waits for, and what a restart does](writing-ahead.md)
 
@@ -30,6 +31,8 @@ describes today's system.
 - [A wait outlasts a poll](polls.md)
 - [Signal handlers run only where a call waits](handlers-at-waits.md)
 - [A read in doubt is offered again, with a mark](reads-in-doubt.md)
+- [A first get never passes `next_time`](a-first-get-begins-at-next-time.md)
+- [A get sets only a mask that is the array's own](masks-in-out.md)
 - [What a close means under a supervisor](closes.md)
 - [Only a detach ends a subscription](only-a-detach-ends-a-subscription.md)
 - [What a rank keeps, and for how long it counts](what-a-rank-keeps.md)
@@ -45,6 +48,9 @@ describes today's system.
 - [A memory budget that follows the machine](short-memory.md)
 - [An error from the file system proves nothing](file-system-errors.md)
 - [Run identity](run-identity.md)
+- [Sealed folders, and the list of starts](sealed-folders.md)
+- [Restored disks, and machines that have not come](restored-disks.md)
+- [Taking over a disk whose broker may still run](taking-over-a-disk.md)
 
 ## Failures
 
@@ -55,6 +61,7 @@ describes today's system.
 - [A rank that cannot reach a holder](rank-detours.md)
 - [Jobs that lose more than one spare covers](lost-nodes.md)
 - [Recovering together](recovering-together.md)
+- [The edge of a restart](the-edge-of-a-restart.md)
 - [A cut holds the puts that earlier gets need](a-cut-holds-the-puts-it-needs.md)
 - [In a run that rewinds by itself, nothing after the last cut is final](nothing-after-the-cut-is-final.md)
 
@@ -79,6 +86,8 @@ describes today's system.
 - [TLS](tls.md)
 - [For durability, a scheduler's job is one machine](a-job-is-one-machine.md)
 - [A launched rank is running, finished or missing](running-finished-or-missing.md)
+- [Finished is a record](finished-is-a-record.md)
+- [Ranks that join before their broker](ranks-before-their-broker.md)
 
 ## Schedules and scale
 
@@ -105,6 +114,8 @@ describes today's system.
 - [Integrals over a whole grid: `conserve` and `budget`](global-integrals.md)
 - [What `patch`, `conserve`, `spread` and `between` cost](cost-of-the-methods.md)
 - [What a field is](what-a-field-is.md)
+- [A total is never lost unless the run file says so](stating-strays.md)
+- [A mean stays within its sources' range](bounded-means.md)
 
 ## The run file and its edits
 
@@ -128,12 +139,18 @@ describes today's system.
 - [Ask about forcing dates, do not guess](asking-about-dates.md)
 - [The forcing fixes on real files](forcing-on-real-files.md)
 - [Fencing a replaced rank out of an archive or a recording](fencing-files.md)
+- [One manifest for archives and recordings](the-manifest.md)
+- [Asking about stale labels](asking-about-stale-labels.md)
+- [A stand-in checks its whole job first](checking-a-stand-ins-whole-job.md)
+- [A replay's budget on a grid that repeats cells](replayed-budgets.md)
 
 ## Earlier releases
 
 - [Opening what an earlier release stored](stored-formats.md)
 - [One door for earlier releases](one-door.md)
 - [What a resumed run does when its weights or grids were wrong](weights-of-an-earlier-release.md)
+- [Old grids, second-order maps and inferred cells](old-grids-and-what-files-leave-out.md)
+- [No rank joins while a mean would lack a new mask's cells](reopened-means-of-0-6-0.md)
 
 ## Measurements
 
@@ -148,6 +165,7 @@ describes today's system.
 - [The step's figures](step-figures.md)
 - [The new step on separate machines](separate-machines.md)
 - [Overhead on separate machines](overhead-on-separate-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Checks
 
@@ -157,7 +175,7 @@ describes today's system.
 - [The promises on separate machines, and 150,000 seeds](promises-on-separate-machines.md)
 - [The full-size checks of 0.5.0](full-size-checks.md)
 - [What Gridlink assumes of other systems](other-peoples-formats.md)
-- [Second readings of changed tests](second-readings.md)
+- [Second readings of changed tests](second-readings.md), and [those of 0.8.0, by feature](second-readings/)
 - [The last check of 0.6.0](the-last-check.md)
 
 ## Designs that were not kept
