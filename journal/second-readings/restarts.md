@@ -27,3 +27,6 @@ These ran with fresh seeds, on six loaded cores, before those five were mended. 
 | `tests.chaos.combinations` | 73100 to 73111 | 23,004 puts, 20,749 gets, 28 power cuts, 35 edits |
 | The simulator | From 7310000 | 118 `--harsh --mixed`, 161 `--chained`, 233 `--leaving`, 68 `--harsh --varied --dense` |
 | The six models that changed | | All 89 cases |
+
+They held again afterwards: `tests.chaos --land` (74201, 30 faults), `supervised --shares 4` (74202, 16 faults), `rewinds` (74203, 5 rewinds),
+`combinations --uneven --archive` (74200 to 74207), and 888 seeds of the simulator from 7420000. `vouch.m` also holds with three steps, in up to 73 million states.
