@@ -44,7 +44,7 @@ These verdicts come from reading the changes.
 
 `runs/test_stored_unclean_ends.py` had no change to read.
 
-## Tests that the new rules outdated
+## Tests that were outdated or had a race
 
 None of these was a fault of the product. The replacements need a reader of their own.
 
@@ -54,6 +54,7 @@ None of these was a fault of the product. The replacements need a reader of thei
 | The same file, a replaced rank with a lost or frozen broker (3 cases) | The successor began at t=30, but only the lost broker could see that the get at t=20 had returned | It reads from `next_time`, which must be 20 or 30, up to 30. The old rank must still get nothing |
 | `test_seats_and_stops.py`, a cloned volume (3 cases) | The function has moved to `wire/seal.py` | It calls it there |
 | `test_killed_halfway.py`, a rewind or a branch (3 cases) | Each rewind draws a random id, so two rewinds of one folder never compared equal | It ignores the id of a new start. That start's other fields, and all earlier starts with their ids, are compared |
+| `test_masks_that_an_edit_owes.py`, a mean opened again after a crash (a race) | The brokers were sometimes killed before any shard was active. The run was then still as `down` had left it, so the next start mended the mean and rightly refused nobody | It kills them once no shard is recorded as closed. The assertions are the same |
 
 **A weak test remains.** `test_a_frame_that_is_built_in_place_keeps_its_rows` still passed with both of the waits in `broker/exchange/pins.py`
 switched off. So did its form in 0.7.0, against 0.7.0's source. The cause was not looked for.

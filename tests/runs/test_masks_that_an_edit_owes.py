@@ -7,10 +7,12 @@ import numpy as np
 import pytest
 
 from gridlink import ConfigError, Timeout
+from gridlink.client import admin
 from gridlink.launch.edits import handover, kept_reads
 from gridlink.launch.rewind import rewind
 from gridlink.run_handle import RunHandle
-from tests.harness import cli
+from gridlink.wire.records import NEVER
+from tests.harness import PATIENCE, cli, wait_until
 from tests.runs.stories import INDEX, NORTH, SOUTH, check, globe, model, pair, put, values
 from tests.runs.test_edits_keep_every_read import stop_when
 from tests.runs.test_map_changed_in_place import write_map
@@ -129,6 +131,11 @@ def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(
         RunHandle(run.dir).declare_timeless("ocean")
         return link
 
+    def is_under_way():
+        """Until then a crash leaves the run as `down` did, and the next start mends it unasked."""
+        placements = admin.browse(run.folder, PATIENCE).placements.values()
+        return all(each.closed_at == NEVER for each in placements)
+
     cuts = {"checkpoint_every": 60}
     run = story(pair({}, cuts, every=50, reduce="mean", fill="nearest", max_behind=9))
     with stand_in(globe(6, 4, COAST)) as ocean:
@@ -150,6 +157,7 @@ def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(
     if hindrance in ("a live rewind", "a crash"):
         run.up()
     if hindrance == "a crash":
+        wait_until(is_under_way)
         run.kill_broker(*run.broker_processes())
     rewind(run.folder, 120)
     with monkeypatch.context() as patch:
