@@ -47,12 +47,32 @@ before the upgrade, which has only the earlier lives' notes, still judges it rig
 
 0.6.0 noted when a life began, but not which files it wrote. Modification times are the only evidence. They decide only where a life is unknown to the folder, and then the user is asked.
 A trial's days may lie in the middle, if that release went on past them. In a Zarr store such records lose their fields, since later ones follow.
-Nothing tells which frames of a recording a trial by 0.6.0 wrote.
+
+A recording by 0.6.0 names only its last life, in `.life`, which was written before that life's first frame. If a track's end has moved to `rewound/` since,
+all frames from there on are that life's. They are stale for a folder that does not know it. Three histories leave no such sign. Each has a right twin whose
+files differ only in random names and in times, so no refusal could tell them apart:
+
+| The trial's frames stay if | The right use with the same files |
+| --- | --- |
+| The newer backup has recorded again before the upgrade, so `.life` is known | The older backup was restored for good, and went on |
+| A second trial recorded the same values, and so replaced none | The same, followed by a restore of a backup from before its last job |
+| The trial only added frames, as the newer backup's job had recorded none | A restore of a backup whose own job recorded them, from before one more job |
 
 ## A month without its totals
 
 Totals may now begin in mid-month, in the same files, so rewinds, spares and changes of ranks needed no new code. At the month's end they are set aside if the first days
 were once archived there. Rank 0 looks for those days' files at each job's start and end. A separate tally for the later days was rejected: it needed its own copies at cuts.
+
+## What a second reading changed
+
+| Fault | Cause | Rule now |
+| --- | --- | --- |
+| A rewind to between two puts moved the valid file of the first, and left a gap. 0.7.0 had kept a component's | A stretch's lag was only 0 or 1 | It is the time from a file's last put to its end, in seconds or months |
+| After `adopt` for the wrong backup, the right one did not get its days back | A stopped folder moves files under its last start, which the newer backup has too | A taking stands only in a history that wrote none of its files after that start |
+| A backup from mid-job lost the days before its cut, if a guest had been behind | The folder's note of the last file decided alone | Files before the last cut are always valid |
+| A guest that came after a backup from mid-job kept all its days, if `adopt` came before the start | "No note" counted only with another seal name, which `adopt` had just replaced | The stretch records whether its writer keeps notes |
+| Old files that had heeded one rewind ignored a backup's other one | Rewinds were counted, and not compared | Only the rewinds that both histories share count as heeded |
+| After the folder around a run and its archive was renamed, a rewind left a finished guest's days | Only the archive's whole path was noted | Its path from the run's folder is noted too |
 
 ## Costs
 

@@ -11,6 +11,7 @@ from gridlink.cli.abandoned_files import take_back
 from gridlink.util.outside import manifest
 from gridlink.wire.folder import RunFolder
 from tests.apps.adoption import adopt, as_left_by, asked, refused_rewind
+from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_files_moved_away import MEANS
@@ -35,6 +36,14 @@ def run(start_run, out):
 
 def reach_by(run, path):
     run.dir, run.folder = path, RunFolder(path)
+
+
+def back_up_in_mid_job(run, tmp_path):
+    for broker in (brokers := run.broker_processes().values()):
+        broker.suspend()
+    back_up(run, tmp_path)
+    for broker in brokers:
+        broker.resume()
 
 
 @pytest.mark.parametrize("release", ["", "0.7.0"])
@@ -84,11 +93,7 @@ def test_a_backup_from_mid_job_keeps_the_days_that_a_guest_had_written_by_then(
         guest = attached_guest(run, "--lag", "1d", "--out", out)
         put_daily(ocean, range(3))
         wait_until(lambda: len([*out.glob("*.nc")]) == 3)
-        for broker in (brokers := run.broker_processes().values()):
-            broker.suspend()
-        back_up(run, tmp_path)
-        for broker in brokers:
-            broker.resume()
+        back_up_in_mid_job(run, tmp_path)
         put_daily(ocean, [3, 4])
     guest.result(), run.down()
     adopt(asked(restore(run, tmp_path, adopts=False), out)), run.up().down()
@@ -182,3 +187,43 @@ def test_a_restored_folder_is_marked_and_given_its_archive_by_one_command(run, o
     assert means(out) == [0, 1, 2, 3]
     done = cli("adopt", "--dir", run.up().dir, "--restored")
     assert done.returncode == 1 and "is running" in done.stderr
+
+
+def test_files_that_were_moved_for_the_wrong_backup_return_with_the_right_one(run, out, tmp_path):
+    back_up(run, tmp_path), daily_job(run, [4, 5], "--out", out).result()
+    newer = shutil.copytree(run.dir, tmp_path / "newer")
+    restore(run, tmp_path)
+    assert means(out) == [0, 1, 2, 3]
+    newer.rename(tmp_path / "backup")
+    daily_job(restore(run, tmp_path, adopts=False), [6], "--out", out).result()
+    assert means(out) == [*range(7)]
+
+
+def test_a_backup_from_mid_job_keeps_the_days_before_its_cut_though_the_guest_was_behind(
+    start_run, out, tmp_path
+):
+    run = start_run(OCEAN)
+    with run.join("ocean", grid=NORTHERN) as ocean:
+        guest = attached_guest(run, "--lag", "1d", "--out", out)
+        put_daily(ocean, [0])
+        wait_until(lambda: any(f"t={2 * DAY}" in each.call for each in run.status().ranks))
+        guest.pause(), put_daily(ocean, [1]), ocean.checkpoint(2 * DAY)
+        wait_until(lambda: RunHandle(run.dir).cuts()[-1] == 2 * DAY)
+        back_up_in_mid_job(run, tmp_path), guest.resume()
+        put_daily(ocean, [2, 3])
+    guest.result(), run.down()
+    adopt(asked(restore(run, tmp_path, adopts=False), out)), run.up().down()
+    take_back(RunHandle(run.dir))
+    assert days(out, "ocean_surface") == [0, 1]
+
+
+def test_a_guest_that_came_after_a_backup_from_mid_job_keeps_no_day(start_run, out, tmp_path):
+    run = start_run(OCEAN)
+    with run.join("ocean", grid=NORTHERN) as ocean:
+        back_up_in_mid_job(run, tmp_path)
+        guest = attached_guest(run, "--lag", "1d", "--out", out)
+        put_daily(ocean, range(3))
+    guest.result(), run.down()
+    adopt(restore(run, tmp_path, adopts=False), out), run.up().down()
+    take_back(RunHandle(run.dir))
+    assert days(out, "ocean_surface") == []

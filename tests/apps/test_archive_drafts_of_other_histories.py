@@ -11,10 +11,12 @@ import numpy as np
 import pytest
 import xarray
 
-from gridlink import RunHandle
+from gridlink import ConfigError, RunHandle
 from gridlink.apps.archive.archiver import archive
 from gridlink.apps.archive.drafts import Drafts
 from gridlink.apps.consumer import Consumer
+from gridlink.cli.abandoned_files import prepare
+from gridlink.launch.edits.next_start import check_start
 from gridlink.wire.folder import RunFolder
 from tests.apps.adoption import adopt, refused_rewind
 from tests.apps.ocean import DAY
@@ -57,10 +59,14 @@ def even_job(run, days, out, value=0, count=2):
 
 
 def restore(run, tmp_path, adopts=True):
-    """By default, the user then gives the restored folder its outside files."""
+    """By default, the user then adopts the outside files, but only if a start asks for that."""
     shutil.rmtree(run.dir)
     (tmp_path / "backup").rename(run.dir)
-    if adopts:
+    try:
+        if adopts:
+            prepare(RunHandle(run.dir)), check_start(RunFolder(run.dir))
+    except ConfigError as error:
+        assert "gridlink adopt" in str(error)
         adopt(run)
     return run
 

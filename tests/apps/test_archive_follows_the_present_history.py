@@ -346,7 +346,8 @@ def test_days_that_are_made_again_without_monthly_leave_no_old_totals(start_run,
     daily_job(run, [3, 4], "--monthly", *options, value=100).result()
     if cause == "power cut":
         forget_which_starts_wrote(out)
-    daily_job(restore(run, tmp_path), [3, 4], *options).result()
+    adopt(restore(run, tmp_path, adopts=False))  # A power cut leaves the folder its files.
+    daily_job(run, [3, 4], *options).result()
     daily_job(run, range(5, 31), "--monthly", *options).result()
     assert means(out / "monthly") == [15]
 
@@ -360,3 +361,28 @@ def test_a_backups_later_files_go_though_its_next_job_has_no_read(start_run, tmp
     adopt(restore(run, tmp_path, adopts=False), out)
     daily_job(run, [], *options).result()
     assert (means(out), means(out / "monthly")) == ([0, 1, 2], [])
+
+
+@pytest.mark.parametrize("release", ["", "0.7.0"])
+@pytest.mark.parametrize(
+    ("period", "puts", "cut"), [("4d", [0, 4, 8], 6), ("1mo", [0, 31, 60], 32)]
+)
+def test_a_rewind_to_between_two_puts_keeps_the_file_of_the_first(
+    start_run, tmp_path, period, puts, cut, release
+):
+    text = MEANS.replace('"1d"', f'"{period}"').replace('"2d"', f'"{cut}d"')
+    run, out = start_run(text, up=False), tmp_path / "out"
+
+    def job(days, value):
+        rank = start_archiver(run.up(), "--out", out)
+        with run.join("ocean", grid=NORTHERN) as ocean:
+            for day in days:
+                if day == puts[2]:
+                    ocean.checkpoint(cut * DAY)
+                ocean.put("surface", day * DAY, {"x": np.full(NORTHERN.shape, value + day, float)})
+        rank.result(), run.down()
+
+    job(puts, 0), as_left_by(release, run, out), rewind(run, f"{cut}d")
+    assert means(out) == puts[:2]
+    job(puts[2:], 100)
+    assert means(out) == [*puts[:2], 100 + puts[2]]

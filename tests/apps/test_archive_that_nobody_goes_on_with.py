@@ -18,6 +18,7 @@ from gridlink.apps.archive.zarr_store import rejoin
 from gridlink.cli.abandoned_files import take_back
 from gridlink.wire.folder import RunFolder
 from tests.apps.adoption import adopt, as_left_by, refused_rewind
+from tests.apps.ocean import DAY
 from tests.apps.test_archive import start_archiver
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.apps.test_archive_files_moved_away import MEANS
@@ -382,3 +383,26 @@ def test_a_backup_from_before_an_earlier_releases_rewind_heeds_its_own(start_run
     assert days(out) == [0, 1, 2, 3]
     rewind(run, "2d")
     assert days(out) == [0, 1]
+
+
+def test_a_rewind_finds_an_archive_that_was_moved_along_with_the_run(start_run, tmp_path):
+    run, project = start_run(OCEAN, up=False), tmp_path / "project"
+    project.mkdir()
+    run.dir, run.folder = project / "run", RunFolder(project / "run")
+    guest_job(run, range(4), "--out", project / "out", "--lag", "1d")
+    run.dir = (project := project.rename(tmp_path / "renamed")) / "run"
+    run.folder = RunFolder(run.dir)
+    rewind(run, "2d")
+    assert days(project / "out", "ocean_surface") == [0, 1]
+
+
+def test_old_files_that_heeded_a_rewind_also_heed_a_backups_earlier_one(start_run, tmp_path):
+    run, out = start_run(MANY_CUTS + OCEAN, up=False), tmp_path / "out"
+    guest_job(run, range(6), "--out", out, "--lag", "1d")
+    back_up(run, tmp_path), rewind(run, "4d"), as_left_by("0.7.0", run, out)
+    shutil.copytree(run.dir / "lives", tmp_path / "backup/lives")
+    [heeded] = out.glob(".gridlink/*.writers/*.rewinds")
+    heeded.write_text(f"[{4 * DAY}]")
+    refused_rewind(restore(run, tmp_path, adopts=False), "2d")
+    adopt(run), rewind(run, "2d")
+    assert days(out, "ocean_surface") == [0, 1]

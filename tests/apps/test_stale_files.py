@@ -2,7 +2,7 @@
 
 import pytest
 
-from gridlink.util.outside.stretches import EARLIER, Progress, Stretch, judge
+from gridlink.util.outside.stretches import EARLIER, Facts, Progress, Stretch, judge
 from gridlink.util.starts import Past, Start
 
 
@@ -16,8 +16,12 @@ def past_of(text, seal="own"):
     return Past(seal, tuple(starts), tuple(rewinds))
 
 
-def wrote(start, first, last, rewinds=0, lag=1, seal="own"):
-    return Stretch(start, seal, rewinds, first, last, lag)
+def wrote(start, first, last, rewinds=0, lag=1, seal="own", **more):
+    return Stretch(start, seal, rewinds, first, last, lag, **more)
+
+
+def months_after(t, months):
+    return t + 3 * months
 
 
 def days(stretches):
@@ -45,11 +49,16 @@ HISTORIES = {
     "a power cut": ([A], "a b!2", {"progress": Progress("a", 4)}, []),
     "a backup from mid-job": ([A], "a b!2", {"progress": Progress("a", 3)}, [4]),
     "one from before that job's first file": (
-        [A, B],
+        [A, wrote("b", 5, 8, is_noted=True)],
         "a b c!4",
         {"progress": Progress("a", 4)},
         [5, 6, 7, 8],
     ),
+    "one from before any file": ([wrote("a", 1, 4, is_noted=True)], "a b!2", {}, [3, 4]),
+    "one whose writer was behind its cut": ([A], "a b!2", {"progress": Progress("a", 1)}, [3, 4]),
+    "a crash of a guest that may not note": ([A, B], "a b c!4", {"progress": Progress("a", 4)}, []),
+    "a rewind to between two puts": ([wrote("a", 1, 8, lag=4)], "a r<2", {}, [6, 7, 8]),
+    "the same in months": ([wrote("a", 1, 8, lag_months=1)], "a r<2", {}, [5, 6, 7, 8]),
     "a crash that a writer has gone on from": ([A, B], "a b!2 c", {"is_guest": True}, []),
     "a guest's machine after a power cut": ([A], "a b!2", {"is_guest": True}, []),
     "a guest's machines, restored from mid-job": (
@@ -61,6 +70,8 @@ HISTORIES = {
     "the same, restored after a stop": ([RESTORED], "a b", {"is_guest": True}, []),
     "the same for a component, which compares": ([RESTORED], "a b!2", {}, []),
     "an earlier release's trial": (OLD, "a", {}, [3, 4]),
+    "its rewind": ([wrote(EARLIER, 1, 6, rewinds=1)], "r<2", {"heeded": (2,)}, []),
+    "a backup's other one": ([wrote(EARLIER, 1, 4, rewinds=1)], "r<2", {"heeded": (4,)}, [3, 4]),
     "and a rewind after the upgrade": (OLD, "a r<5", {}, [3, 4, 6]),
 }
 
@@ -68,7 +79,8 @@ HISTORIES = {
 @pytest.mark.parametrize("history", HISTORIES)
 def test_which_files_a_history_lacks(history):
     stretches, starts, facts, stale = HISTORIES[history]
-    verdict = judge(stretches, past_of(starts), lambda start: "trial" not in start, **facts)
+    facts = Facts(lambda start: "trial" not in start, months_after, **facts)
+    verdict = judge(stretches, past_of(starts), facts)
     assert days(verdict.stale) == stale
     assert days(verdict.kept) == [day for day in days(stretches) if day not in stale]
     assert [day for day in days(stretches) if not verdict.keeps(day)] == stale
@@ -83,5 +95,5 @@ def test_a_long_chain_is_judged_in_time_that_grows_with_its_length():
     looks, jobs = [], 5000
     starts = Counted(Start(str(n), "unclean", n, 0) for n in range(jobs))
     stretches = [wrote(str(n), n, n) for n in range(jobs + 1)]
-    assert days(judge(stretches, Past("own", starts), bool).stale) == [jobs]
+    assert days(judge(stretches, Past("own", starts), Facts(bool, months_after)).stale) == [jobs]
     assert sum(looks) < 10 * jobs

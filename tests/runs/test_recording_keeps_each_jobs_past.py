@@ -10,6 +10,7 @@ import pytest
 
 import gridlink
 from gridlink.client.offline.recording_file import RecordingFile
+from tests.apps.adoption import adopt
 from tests.apps.test_archive_drafts_of_other_histories import restore
 from tests.harness import cli, wait_until
 from tests.runs.test_edits import edit
@@ -209,3 +210,47 @@ def test_a_return_to_a_newer_backup_replays_no_frame_of_a_trial(
     assert (read(air(), 0, 8), read(air(since=16), 16, 24)) == (first, third)
     with pytest.raises(gridlink.DataLost):
         read(air(since=8), 8, 16)
+
+
+def as_left_by_0_6_0(run, tape):
+    """That release noted only which life had last begun to record, before its first frame."""
+    place, life = run.folder.seal_name(), os.urandom(8).hex()
+    (note := run.dir / "lives" / place / life).parent.mkdir(parents=True, exist_ok=True)
+    note.touch(), (tape / ".life").write_text(f"{place}-{life}")
+    began = run.folder.manifest_file.stat().st_mtime_ns
+    os.utime(tape / ".life", ns=(began, began))
+    shutil.rmtree(tape / ".gridlink"), shutil.rmtree(run.dir / "archive-folders")
+
+
+@pytest.mark.parametrize("history", ["a trial", "a trial that was upgraded", "a lasting restore"])
+def test_frames_that_0_6_0_replaced_stay_only_in_the_history_that_replaced_them(
+    start_run, air, tmp_path, history
+):
+    tape, has_gone_on = tmp_path / "tape", history == "a lasting restore"
+    first = recorded_job(run := start_run(TEXT), air, 0, 8)
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    recorded_job(run.up(), air, 8, 16)
+    shutil.copytree(run.dir, tmp_path / "newer", symlinks=True)
+    second = recorded_job(restore(run, tmp_path).up(), air, 8, 16, value=100)
+    if has_gone_on:
+        shutil.rmtree(tmp_path / "newer")
+        shutil.copytree(run.dir, tmp_path / "newer", symlinks=True)
+        recorded_job(run.up(), air, 16, 24, value=200)
+    as_left_by_0_6_0(run, tape)
+    if "upgraded" in history:
+        adopt(run, tape)
+    shutil.rmtree(tmp_path / "newer/archive-folders")
+    (tmp_path / "newer").rename(tmp_path / "backup")
+    restore(run, tmp_path, adopts=False)
+    if not has_gone_on:
+        with pytest.raises(gridlink.ConfigError, match="gridlink adopt"):
+            air(run.up())
+        run.down()
+    adopt(run, tape)
+    third = recorded_job(run.up(), air, 16, 24)
+    assert (read(air(), 0, 8), read(air(since=16), 16, 24)) == (first, third)
+    if has_gone_on:
+        assert read(air(since=8), 8, 16) == second
+    else:
+        with pytest.raises(gridlink.DataLost):
+            read(air(since=8), 8, 16)

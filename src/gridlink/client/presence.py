@@ -10,7 +10,9 @@ from pathlib import Path
 
 from gridlink.client import admin
 from gridlink.client.link import Link
+from gridlink.config.quantities import origin_of
 from gridlink.config.times.calendars import date_at
+from gridlink.config.times.periods import Months
 from gridlink.errors import ConfigError, RunStopped, Timeout
 from gridlink.upgrade.lives import EarlierFolder
 from gridlink.util.fence import Fence, Life
@@ -32,6 +34,11 @@ def claimant_of(folder: RunFolder, past: Callable[[], Past]) -> Claimant:
     def date(t: int) -> str:
         return str(date_at(run.start, run.calendar, t)) if run.start else f"t={t}"
 
+    def months_after(t: int, months: int) -> int:
+        origin = origin_of(run.start, run.calendar)
+        assert origin  # Only a run with a start has periods in months.
+        return t + Months(months, origin)
+
     return Claimant(
         path=lambda: folder.path,
         run=hashed(f"files {folder.token()}".encode()),
@@ -40,6 +47,7 @@ def claimant_of(folder: RunFolder, past: Callable[[], Past]) -> Claimant:
         remembers=EarlierFolder(folder).remembers,
         has_other_folder_at=folder.has_other_folder_at,
         date=date,
+        months_after=months_after,
     )
 
 

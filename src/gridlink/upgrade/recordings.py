@@ -8,6 +8,7 @@
     INPUT/HASH.TIME.WRITER.SIGNER.life    from 0.7.0 on, the first frame that a life added
 
 A life signed for the frames of an abandoned writer if it went on to compare them with its own.
+0.6.0 signed no frames. But if its last life replaced any, all from that one on are that life's.
 """
 
 import hashlib
@@ -39,8 +40,12 @@ def converted(
     name: str,
     last: int,
     time_of: Callable[[int], int],
+    first_replaced: Callable[[int], int | None],
 ) -> Page:
-    """For an input whose frames reach to the time `last`. `time_of` gives that of a read."""
+    """For an input whose frames reach to the time `last`. `time_of` gives that of a read.
+
+    `first_replaced` gives the first read whose frame has moved to `rewound/` since some moment.
+    """
     earlier, past = EarlierFolder(folder), claimant.past()
     crossings = sorted(root.glob(".crossing.*"), key=lambda file: (len(file.name), file.name))
     latest = _text(root / ".life").partition("-")[0]
@@ -64,6 +69,10 @@ def converted(
     for file in (root / name).glob("[!.]*.*.*.*.life"):
         track, time, writer, signer, _ = file.name.split(".")
         signers[max(0, time_of(int(time))), track, writer].append(signer)
+    if not signers and (life := _text(root / ".life")):
+        read = first_replaced((root / ".life").stat().st_mtime_ns)
+        if read is not None:
+            signers[max(0, time_of(read)), "", life].append(life)
     found = {0: whole}
     for (first, _, _), lives in sorted(signers.items()):
         if not (known := [*filter(is_known, lives)]):

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from gridlink import RunHandle
-from gridlink.spec import Coupling, InputSpec, inputs_of
+from gridlink.spec import Coupling, InputSpec, Months, inputs_of
 
 HIDDEN = ".gridlink"
 """The folder in an archive for all that is no finished file."""
@@ -16,6 +16,11 @@ PASSES = f"{HIDDEN}/passes"
 def ends_are_open(coupling: Coupling) -> bool:
     """Whether a file lacks the put at the end of its bounds."""
     return coupling.window(coupling.first)[1] < bounds_of(coupling, coupling.first)[1]
+
+
+def stretch_lags(lag: int | Months) -> tuple[int, int]:
+    """The time from a file's last put to its end, as a stretch's `lag` and `lag_months`."""
+    return (1, lag.months) if isinstance(lag, Months) else (lag, 0)
 
 
 def bounds_of(coupling: Coupling, t: int) -> tuple[int, int]:

@@ -12,7 +12,13 @@ from msgspec.structs import replace
 
 from gridlink import Grid, Link, RunHandle
 from gridlink.apps.archive.compression import Compressor
-from gridlink.apps.archive.contents import HIDDEN, bounds_of, content_hash, ends_are_open
+from gridlink.apps.archive.contents import (
+    HIDDEN,
+    bounds_of,
+    content_hash,
+    ends_are_open,
+    stretch_lags,
+)
 from gridlink.apps.archive.drafts import Drafts, Extents
 from gridlink.apps.archive.files import InputFiles, page_of
 from gridlink.apps.archive.folders import spare_folder
@@ -120,8 +126,8 @@ class Place:
         key = f"{link.component}-{link.run_id}-{len(link.rewinds)}"
         self.drafts = Drafts(self.work / "drafts", key, link.rank)
         self._files = InputFiles(fence.root, [self.steps, self.months], self._page)
-        lag = int(ends_are_open(self.coupling))
-        self._hold = Hold(claimant, fence, self.out, name, self._files, lag)
+        lags = stretch_lags(self.coupling.input.lag if ends_are_open(self.coupling) else 0)
+        self._hold = Hold(claimant, fence, self.out, name, self._files, *lags)
         self._unread = max(link.next_time(name), self.coupling.first)
         self._held_in = 0
         """The opening of the fence after which the rank last took hold of the files."""

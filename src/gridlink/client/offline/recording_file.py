@@ -104,6 +104,12 @@ def end_of_frames(root: Path, coupling: Coupling) -> int:
     return max((track.end() for track in Track.every(root, coupling)), default=0)
 
 
+def first_replaced(root: Path, coupling: Coupling, since: int) -> int | None:
+    """The first read that has moved to `rewound/` since that moment, in nanoseconds."""
+    reads = [read for track in Track.every(root, coupling) for read in track.cuts_since(since)]
+    return min(reads, default=None)
+
+
 def take_back(root: Path, coupling: Coupling, first: int) -> None:
     """Move an input's frames from that time on to `rewound/`."""
     files: list[RecordingFile] = [Sent(root, coupling)] if coupling.input.budget else []
@@ -209,6 +215,17 @@ class RecordingFile:
                     sync_folder(folder)
                     file.truncate(offset)
                     os.fsync(file.fileno())
+
+    def cuts_since(self, moment: int) -> Iterator[int]:
+        """The time of the first record in each file that `cut_off` has written since then."""
+        for path in (self._root / "rewound" / self.path.parent.name).glob(f"{self.path.stem}.*"):
+            if path.stat().st_mtime_ns >= moment:
+                count = int(path.suffix[1:]) * self._per_file if path.suffix[1:].isdecimal() else 0
+                with path.open("rb") as file:
+                    while (record := file.read(self._size)) and not record.strip(b"\0"):
+                        count += 1
+                if record:
+                    yield round_up(self._every, self._begin) + count * self._every
 
     def _abandoned(self, t: int, record: NDArray[np.void]) -> list["RecordingFile"]:
         """Those that have another history than this record's, from `t` on."""

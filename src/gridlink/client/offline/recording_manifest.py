@@ -14,7 +14,12 @@ from msgspec.structs import replace
 
 from gridlink.client.link import Link
 from gridlink.client.offline.recording import read_label
-from gridlink.client.offline.recording_file import end_of_frames, take_back, take_back_coverages
+from gridlink.client.offline.recording_file import (
+    end_of_frames,
+    first_replaced,
+    take_back,
+    take_back_coverages,
+)
 from gridlink.config.coupling import Coupling, gets_of
 from gridlink.upgrade.recordings import converted, origins, refuse_another_runs
 from gridlink.util.fence import Fence, as_visitor
@@ -66,7 +71,8 @@ class _Frames:
 
     def converted_page(self) -> Page:
         name = self.coupling.name
-        return converted(self.folder, self.claimant, self.path, name, self._last(), self.time_of)
+        last, replaced = self._last(), partial(first_replaced, self.root, self.coupling)
+        return converted(self.folder, self.claimant, self.path, name, last, self.time_of, replaced)
 
     def take_back(self, verdict: Verdict) -> list[Move]:
         take_back(self.root, self.coupling, self.first_from(verdict.stale[0].first))
@@ -88,7 +94,7 @@ def hold_input(
     Returns what the rank must call before it replaces the frames from some read on.
     """
     frames = _Frames(link.folder, claimant, path, fence.root, coupling)
-    hold = Hold(claimant, fence, path, coupling.name, frames, lag=0)
+    hold = Hold(claimant, fence, path, coupling.name, frames)
 
     def go_back(page: Page, cuts: tuple[int, ...]) -> None:
         times = [

@@ -13,7 +13,14 @@ from shlex import quote
 from gridlink.errors import ConfigError
 from gridlink.util.outside import manifest, notes
 from gridlink.util.outside.manifest import Holder, Page
-from gridlink.util.outside.stretches import Stretch, Verdict, judge
+from gridlink.util.outside.stretches import (
+    Facts,
+    Stretch,
+    Verdict,
+    count_heeded,
+    count_shared,
+    judge,
+)
 from gridlink.util.starts import Past
 
 
@@ -37,6 +44,8 @@ class Claimant:
     """Whether a copy of the folder, or its original, lies there."""
     date: Callable[[int], str]
     """A model time in words."""
+    months_after: Callable[[int, int], int]
+    """The model time that lies a number of months after another."""
     at_join: Past | None = None
     """A rank's. While that start holds the files, the rank need not ask the run again."""
 
@@ -58,12 +67,17 @@ class Claim:
         folder, place = self.claimant.path().resolve(), self.root.resolve()
         return Holder(start, self.past.seal, os.fsencode(folder), os.fsencode(place))
 
-    def verdict(self, stretches: list[Stretch] | None = None) -> Verdict:
-        """On the page's stretches, unless others are given."""
+    def facts(self) -> Facts:
         claimant, page = self.claimant, self.page
         progress = None if claimant.is_apart else notes.progress(claimant.path(), page.id)
-        stretches = page.stretches if stretches is None else stretches
-        return judge(stretches, self.past, claimant.remembers, progress, page.is_guest)
+        return Facts(
+            claimant.remembers, claimant.months_after, progress, page.is_guest, page.rewinds
+        )
+
+    def verdict(self, stretches: list[Stretch] | None = None) -> Verdict:
+        """On the page's stretches, unless others are given."""
+        stretches = self.page.stretches if stretches is None else stretches
+        return judge(stretches, self.past, self.facts())
 
     @property
     def owns_all(self) -> bool:
@@ -122,8 +136,9 @@ class Claim:
 
     def refuse_unknown_lag(self) -> None:
         """An earlier release's file that ends just at a cut is valid only if it had a lag."""
+        shared = count_shared(self.page.rewinds, self.past.rewinds)
         for stretch in self.page.stretches:
-            cuts = self.past.rewinds[stretch.rewinds :] if stretch.lag is None else ()
+            cuts = self.past.rewinds[count_heeded(stretch, shared) :] if stretch.lag is None else ()
             if not (cuts and stretch.first <= (cut := min(cuts)) <= stretch.last):
                 continue
             if not (self.page.period and (stretch.last - cut) % self.page.period):

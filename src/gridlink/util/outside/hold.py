@@ -18,7 +18,15 @@ from gridlink.util.fence import Fence
 from gridlink.util.outside import manifest, notes
 from gridlink.util.outside.claims import Claim, Claimant
 from gridlink.util.outside.manifest import Holder, Move, Page, Taking
-from gridlink.util.outside.stretches import EARLIER, Progress, Stretch, Verdict, unclean_start_after
+from gridlink.util.outside.stretches import (
+    EARLIER,
+    Progress,
+    Stretch,
+    Verdict,
+    count_heeded,
+    count_shared,
+    unclean_start_after,
+)
 from gridlink.util.starts import Past
 
 
@@ -44,13 +52,25 @@ def returning(claim: Claim) -> list[Taking]:
     found: list[Taking] = []
     stretches = claim.page.stretches
     for taking in reversed(claim.page.taken):
-        if any(start.id == taking.start for start in claim.past.starts):
+        if _stands(taking, claim.past):
             break
         whole = _joined(stretches, taking.stretches)
         if claim.verdict(whole).kept == claim.verdict(stretches).kept:
             break
         found, stretches = [*found, taking], whole
     return found
+
+
+def _stands(taking: Taking, past: Past) -> bool:
+    """Whether the history has the start that moved the files, and wrote none of them later.
+
+    A restored backup moves files before its next start, so under a start that their writer had too.
+    """
+    names = [start.id for start in past.starts]
+    if taking.start not in names:
+        return False
+    later = {*names[names.index(taking.start) + 1 :]}
+    return not any(each.start in later for each in taking.stretches)
 
 
 def settle(
@@ -84,8 +104,7 @@ def settle(
     if verdict.stale:
         page.taken.append(Taking(holder.start, verdict.stale, files.take_back(verdict)))
         manifest.write_last(fence.root, claim.name, None)
-    # An earlier release's stretches all count its last rewinds, which a backup may lack.
-    page.stretches = [replace(s, rewinds=min(s.rewinds, len(past.rewinds))) for s in verdict.kept]
+    page.stretches = verdict.kept
     if owns_all:
         give_seal(page, past.seal)
     page.holder = holder
@@ -111,11 +130,18 @@ class Hold:
     """One rank's hold on the files of an input that it writes."""
 
     def __init__(
-        self, claimant: Claimant, fence: Fence, root: Path, name: str, files: Files, lag: int
+        self,
+        claimant: Claimant,
+        fence: Fence,
+        root: Path,
+        name: str,
+        files: Files,
+        lag: int = 0,
+        lag_months: int = 0,
     ) -> None:
-        """`lag` is that of the stretches that it will write."""
+        """The lags are those of the stretches that it will write."""
         self._claimant, self._fence, self._files = claimant, fence, files
-        self._root, self._name, self._lag = root, name, lag
+        self._root, self._name, self._lag, self._lag_months = root, name, lag, lag_months
         self._claim: Claim
 
     def take(
@@ -141,11 +167,10 @@ class Hold:
                 if page is None or page.content != content:
                     holder = replace(page.holder, folder=b"", place=b"") if page else None
                     page = new_page(self._claimant.run, content, holder)
-                page.assume_lag(self._lag)
+                page.assume_lag(min(self._lag, 1))  # The period may have been shorter then.
                 claim = Claim(self._claimant, now, self._root, self._name, page)
                 settle(claim, self._fence, self._files, lambda: _refuse_doubt(claim, unread))
-                cuts, page.rewinds = _unheeded(page.rewinds, now.rewinds), now.rewinds
-                go_back(page, cuts)
+                go_back(page, _heed(page, now.rewinds))
                 page.is_guest, page.taken = is_guest, []
                 notes.note_folder(self._claimant.path(), self._root)
                 manifest.write(self._fence.root, self._name, page)
@@ -180,19 +205,21 @@ class Hold:
         if self.has(time):
             return
         if not self._is_latest():
-            self._change(lambda page: self.begin(page, time, time))
+            is_noted = not self._claimant.is_apart and notes.can_note(self._claimant.path())
+            self._change(lambda page: self.begin(page, time, time, is_noted))
         (page := self._claim.page).extend(time)
         if not self._claimant.is_apart:
             progress = Progress(page.stretches[-1].start, time)
             notes.note_progress(self._claimant.path(), page.id, progress)
         manifest.write_last(self._fence.root, self._name, page.stretches[-1])
 
-    def begin(self, page: Page, first: int, last: int) -> None:
+    def begin(self, page: Page, first: int, last: int, is_noted: bool = False) -> None:
         """Add this start's stretch to the page, unless it is the latest already."""
         if not page.stretches or page.stretches[-1].start != page.holder.start:
             first = page.stretches[-1].last + 1 if page.stretches else first
             start, seal, rewinds = page.holder.start, page.holder.seal, len(page.rewinds)
-            page.stretches.append(Stretch(start, seal, rewinds, first, last, self._lag))
+            lags = self._lag, self._lag_months
+            page.stretches.append(Stretch(start, seal, rewinds, first, last, *lags, is_noted))
 
     def give_up_from(self, time: int, move: Callable[[], object]) -> None:
         """`move` takes back the files from that time on, since the rank will write others."""
@@ -239,10 +266,11 @@ class Hold:
 
 
 def _refuse_doubt(claim: Claim, unread: Callable[[], int]) -> None:
-    """After an unclean start, a component's files are stale from its next read on."""
+    """After an unclean start, a component's files past the cut are stale from its next read on."""
     for latest in () if claim.page.is_guest else claim.page.stretches[-1:]:
-        if claim.foreign([latest]) and unclean_start_after(latest, claim.past) is not None:
-            claim.refuse_foreign(_from([latest], unread()).stale)
+        if claim.foreign([latest]) and (cut := unclean_start_after(latest, claim.past)) is not None:
+            first = max(unread(), claim.facts().first_abandoned(latest, cut))
+            claim.refuse_foreign(_from([latest], first).stale)
 
 
 def _from(stretches: list[Stretch], time: int) -> Verdict:
@@ -253,8 +281,9 @@ def _from(stretches: list[Stretch], time: int) -> Verdict:
     )
 
 
-def _unheeded(heeded: tuple[int, ...], rewinds: tuple[int, ...]) -> tuple[int, ...]:
-    """The cuts of the rewinds that only the run has had or, after a restore, only the files."""
-    pairs = enumerate(zip(heeded, rewinds, strict=False))
-    shared = next((n for n, (one, other) in pairs if one != other), min(len(heeded), len(rewinds)))
-    return heeded[shared:] + rewinds[shared:]
+def _heed(page: Page, rewinds: tuple[int, ...]) -> tuple[int, ...]:
+    """Give the page the run's rewinds. Returns the cuts that only one of the two had."""
+    shared = count_shared(page.rewinds, rewinds)
+    page.stretches = [replace(s, rewinds=count_heeded(s, shared)) for s in page.stretches]
+    cuts, page.rewinds = page.rewinds[shared:] + rewinds[shared:], rewinds
+    return cuts

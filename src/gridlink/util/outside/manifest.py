@@ -46,7 +46,7 @@ class Taking(Struct, frozen=True):
     """Files that have moved to `rewound/`. They return if a backup makes them valid again."""
 
     start: str
-    """The run's latest, when they moved. They stay stale in any history that has it."""
+    """The run's latest, when they moved. They stay stale in the history that goes on from it."""
     stretches: list[Stretch]
     moves: list[Move]
 

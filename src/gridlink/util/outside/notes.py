@@ -20,19 +20,28 @@ _PLACES, _PROGRESS = "@places", "@progress"
 
 
 def note_folder(home: Path, root: Path) -> None:
-    """One that is inside the run's folder is noted by its path from there, so it moves along."""
+    """Note its path from the run's folder, since the two may be moved together.
+
+    An outside one's whole path is noted too, since the run's folder may be moved without it.
+    """
     home, root = home.resolve(), root.resolve()
-    path = os.fsencode(root.relative_to(home) if root.is_relative_to(home) else root)
-    if not (note := home / NOTES / _PLACES / f"{hashed(path)}.path").exists():
-        _write(home, note, path)
+    paths = [os.path.relpath(root, home), *([] if root.is_relative_to(home) else [str(root)])]
+    for path in map(os.fsencode, paths):
+        if not (note := home / NOTES / _PLACES / f"{hashed(path)}.path").exists():
+            _write(home, note, path)
 
 
 def known_folders(home: Path) -> list[Path]:
-    """Any of them may be gone, or be another run's by now."""
+    """Each once. Any of them may be gone, or be another run's by now."""
     paths = {os.fsdecode(note.read_bytes()) for note in home.glob(f"{NOTES}/*/*.path")}
     if is_inside(home / "archive", home):
         paths.add("archive")
-    return [StrictPath(home, each) for each in sorted(paths)]
+    beside = {each for each in paths if Path(each).parts[:1] == (os.pardir,)}
+    found: list[Path] = [StrictPath(home, each) for each in sorted(paths - beside)]
+    for place in sorted({os.path.realpath(home / each) for each in beside}):
+        if os.path.exists(place) and place not in map(os.path.realpath, found):
+            found.append(StrictPath(place))
+    return found
 
 
 def forget_folder(home: Path, root: Path) -> None:
@@ -60,10 +69,14 @@ def hashed(path: bytes) -> str:
     return hashlib.sha256(path).hexdigest()[:16]
 
 
+def can_note(home: Path) -> bool:
+    return os.access(home, os.W_OK)
+
+
 def _write(home: Path, note: Path, content: bytes) -> None:
     """A guest may be a user who can only read the run's folder, or may outlive that folder."""
     with suppress(PermissionError, FileNotFoundError):
-        if os.access(home, os.W_OK):
+        if can_note(home):
             if not note.parent.exists():
                 make_folder(note.parent, ONLY_OWNER_WRITES, within=home)
             write_whole(note, content, 0o644)

@@ -30,7 +30,11 @@ class Stretch(Struct, frozen=True, array_like=True):
     first: int
     last: int
     lag: int | None
-    """A rewind to a cut abandons the files from the cut plus this on. None if it is not known."""
+    """How long after its last put a file ends. None if that is not known."""
+    lag_months: int = 0
+    """If the lag is a number of calendar months, this has it instead."""
+    is_noted: bool = False
+    """Whether the writer noted each file in the run's folder, as a `Progress`."""
 
 
 class Progress(NamedTuple):
@@ -50,36 +54,61 @@ class Verdict(NamedTuple):
         return is_early or any(each.first <= time <= each.last for each in self.kept)
 
 
-def judge(
-    stretches: Sequence[Stretch],
-    past: Past,
-    remembers: Callable[[str], bool],
-    progress: Progress | None = None,
-    is_guest: bool = False,
-) -> Verdict:
-    """Divide the stretches into what the run's history has and what it lacks.
+class Facts(NamedTuple):
+    """What is known of one input's files, apart from their stretches."""
 
-    `remembers` says whether the folder knows a start of an earlier release.
-    """
+    remembers: Callable[[str], bool]
+    """Whether the folder knows this start of an earlier release."""
+    months_after: Callable[[int, int], int]
+    """The time that lies a number of months after another."""
+    progress: Progress | None = None
+    is_guest: bool = False
+    heeded: tuple[int, ...] = ()
+    """The cuts of the rewinds that the last writer's history had."""
+
+    def first_abandoned(self, stretch: Stretch, cut: int) -> int:
+        """The files from this time on hold a put from the cut on."""
+        if stretch.lag_months:
+            return self.months_after(cut, stretch.lag_months)
+        return cut + (stretch.lag or 0)
+
+
+def judge(stretches: Sequence[Stretch], past: Past, facts: Facts) -> Verdict:
+    """Divide the stretches into what the run's history has and what it lacks."""
     listed = {start.id for start in past.starts}
     known = [
-        remembers(each.start) if each.start.startswith(EARLIER) else each.start in listed
+        facts.remembers(each.start) if each.start.startswith(EARLIER) else each.start in listed
         for each in stretches
     ]
     latest = max((n for n, is_known in enumerate(known) if is_known), default=None)
-    verdict = Verdict([], [])
+    verdict, shared = Verdict([], []), count_shared(facts.heeded, past.rewinds)
     for n, stretch in enumerate(stretches):
-        ends = [cut + (stretch.lag or 0) for cut in past.rewinds[stretch.rewinds :]]
+        cuts = past.rewinds[count_heeded(stretch, shared) :]
+        ends = [facts.first_abandoned(stretch, cut) for cut in cuts]
         if not known[n]:
             ends.append(stretch.first)
         elif n == latest:
-            ends += _unclean_end(stretch, past, progress, is_guest)
+            ends += _unclean_end(stretch, past, facts)
         end = max(stretch.first, min([*ends, stretch.last + 1]))
         if end > stretch.first:
             verdict.kept.append(replace(stretch, last=end - 1))
         if end <= stretch.last:
             verdict.stale.append(replace(stretch, first=end))
     return verdict
+
+
+def count_shared(rewinds: tuple[int, ...], others: tuple[int, ...]) -> int:
+    """How many rewinds two histories had before they parted."""
+    pairs = enumerate(zip(rewinds, others, strict=False))
+    return next((n for n, (one, other) in pairs if one != other), min(len(rewinds), len(others)))
+
+
+def count_heeded(stretch: Stretch, shared: int) -> int:
+    """How many of the run's rewinds came before the stretch.
+
+    An earlier release's stretches all count that release's last rewinds, which a backup may lack.
+    """
+    return min(stretch.rewinds, shared) if stretch.start.startswith(EARLIER) else stretch.rewinds
 
 
 def unclean_start_after(stretch: Stretch, past: Past) -> int | None:
@@ -92,23 +121,23 @@ def unclean_start_after(stretch: Stretch, past: Past) -> int | None:
     return None
 
 
-def _unclean_end(
-    stretch: Stretch, past: Past, progress: Progress | None, is_guest: bool
-) -> list[int]:
+def _unclean_end(stretch: Stretch, past: Past, facts: Facts) -> list[int]:
     """The time of the first file that an unclean start abandoned, if it may have abandoned any.
 
-    The folder may be a backup from the middle of the stretch. Its own note then tells how far the
-    writer had come. Without a note, only a folder with another seal name can be such a backup. A
-    component then goes on at its next read, and compares what it finds. A guest makes no read
-    again, so nothing vouches for its files after the checkpoint.
+    The folder may be a backup from the middle of the stretch. The files before its last cut are
+    valid in any case, and its own note tells how far the writer had come. If the writer kept no
+    notes, only a folder with another seal name can be such a backup. A component then goes on at
+    its next read, and compares what it finds. A guest makes no read again, so nothing vouches for
+    its files after the cut.
     """
-    checkpoint = unclean_start_after(stretch, past)
-    if checkpoint is None:
+    cut = unclean_start_after(stretch, past)
+    if cut is None:
         return []
-    names = [start.id for start in past.starts]
+    after_cut, progress = facts.first_abandoned(stretch, cut), facts.progress
     if progress and progress.start == stretch.start:
-        return [progress.time + 1]
-    if progress and stretch.start in names:
-        is_later = progress.start in names[names.index(stretch.start) :]
-        return [] if is_later else [stretch.first]
-    return [checkpoint + (stretch.lag or 0)] if is_guest and stretch.seal != past.seal else []
+        return [max(after_cut, progress.time + 1)]
+    if stretch.is_noted:
+        names = [start.id for start in past.starts]
+        is_later = progress and progress.start in names[names.index(stretch.start) :]
+        return [] if is_later else [after_cut]
+    return [after_cut] if facts.is_guest and stretch.seal != past.seal else []

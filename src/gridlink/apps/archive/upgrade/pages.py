@@ -14,14 +14,20 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gridlink import RunHandle
-from gridlink.apps.archive.contents import HIDDEN, bounds_of, ends_are_open
+from gridlink.apps.archive.contents import (
+    HIDDEN,
+    before_edits,
+    bounds_of,
+    ends_are_open,
+    stretch_lags,
+)
 from gridlink.apps.archive.series import Series
 from gridlink.apps.archive.upgrade import notes
 from gridlink.apps.archive.upgrade.notes import Signature
 from gridlink.apps.archive.upgrade.unnoted_ends import were_open
 from gridlink.apps.archive.zarr_series import ZarrSeries, every_series
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.spec import Coupling, inputs_of
+from gridlink.spec import Coupling, Months, inputs_of
 from gridlink.util.outside import manifest
 from gridlink.util.outside.hold import new_page
 from gridlink.util.outside.manifest import Holder, Page
@@ -93,8 +99,9 @@ def converted(
         elif is_open is None:
             readers = {n for n, spec in handle.spec().components.items() if not spec.outputs}
             is_open = were_open(handle, out, name, content, archivers or readers)
-        lag, heeded_count = None if is_open is None else int(is_open), len(page.rewinds)
-        page.stretches = [Stretch(EARLIER, seals[0], heeded_count, *span, lag)]
+        lag, months = stretch_lags(_open_lag(handle, name, coupling) if is_open else 0)
+        known_lag, heeded_count = None if is_open is None else lag, len(page.rewinds)
+        page.stretches = [Stretch(EARLIER, seals[0], heeded_count, *span, known_lag, months)]
         page.period = _period(series)
         dating = _Dating(series, coupling, max((entry.written for entry in entries), default=0))
         for start, is_known, signature, first in _lives(handle, past, signed, dating):
@@ -107,6 +114,21 @@ def converted(
             owner = unsigned if claimant.is_apart else signature.seal
             _sign_from(page, first, start, owner if is_known else folder.nobody)
     return page
+
+
+def _open_lag(handle: RunHandle, name: str, coupling: Coupling | None) -> int | Months:
+    """That of files which lack the put at their end. If it has been edited, the least possible."""
+    runs = handle.spec(), *handle.earlier_specs()
+    lags: set[int | Months] = {
+        output.every
+        for run in runs
+        for producer, spec in run.components.items()
+        for key, output in spec.outputs.items()
+        if f"{producer}_{key}" == name
+    }
+    if coupling:
+        lags |= {c.input.lag for c in (coupling, *before_edits(handle, coupling.consumer, name))}
+    return (lags.pop() if len(lags) == 1 else 0) or 1
 
 
 def _strangers(writers: Path, content: str, runs: set[str]) -> Page:
