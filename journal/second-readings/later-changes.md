@@ -55,6 +55,7 @@ None of these was a fault of the product. The replacements need a reader of thei
 | `test_seats_and_stops.py`, a cloned volume (3 cases) | The function has moved to `wire/seal.py` | It calls it there |
 | `test_killed_halfway.py`, a rewind or a branch (3 cases) | Each rewind draws a random id, so two rewinds of one folder never compared equal | It ignores the id of a new start. That start's other fields, and all earlier starts with their ids, are compared |
 | `test_masks_that_an_edit_owes.py`, a mean opened again after a crash (a race) | The brokers were sometimes killed before any shard was active. The run was then still as `down` had left it, so the next start mended the mean and rightly refused nobody | It kills them once no shard is recorded as closed. The assertions are the same |
+| `apps/test_archive_histories.py`, a rank over land (a hang) | In the second job the land's rank joined and made no call, so it never vouched for the steps that the sea lacked. `gridlink status` said so | That rank repeats its last put. The assertions are the same. The wait is needless here, since nobody reads that rank's cells, but the rule goes by component |
 
 **A weak test remains.** `test_a_frame_that_is_built_in_place_keeps_its_rows` still passed with both of the waits in `broker/exchange/pins.py`
 switched off. So did its form in 0.7.0, against 0.7.0's source. The cause was not looked for.

@@ -140,7 +140,8 @@ def test_a_rank_over_land_leaves_no_drafts_ahead_and_takes_every_checkpoint(star
     for first, last in ((0, 12), (12, 40)):
         land, sea = join_halves(run.up())
         ranks = [start_archiver(run, rank=rank) for rank in range(2)]
-        put_daily(land, range(land.next_time("surface") // DAY, 100))
+        # In the second job it repeats its last put, and so vouches for those that the sea lacks.
+        put_daily(land, range(min(land.next_time("surface") // DAY, 99), 100))
         put_daily(sea, range(first, last))
         wait_until(lambda last=last: len(names(out)) == last)
         wait_until(lambda last=last: run.status().components[1].restart_time == last * DAY)
