@@ -58,6 +58,9 @@ files differ only in random names and in times, so no refusal could tell them ap
 | A second trial recorded the same values, and so replaced none | The same, followed by a restore of a backup from before its last job |
 | The trial only added frames, as the newer backup's job had recorded none | A restore of a backup whose own job recorded them, from before one more job |
 
+One more case is open, though it has a sign. The backup lacks a rewind that the recording has heeded, and a later job than the first after that rewind has recorded.
+0.6.0 noted only the number of rewinds. If the page was made before the restore, it has their cuts, and the frames from there on are stale. If not, they stay.
+
 ## A month without its totals
 
 Totals may now begin in mid-month, in the same files, so rewinds, spares and changes of ranks needed no new code. At the month's end they are set aside if the first days

@@ -72,6 +72,13 @@ HISTORIES = {
     "an earlier release's trial": (OLD, "a", {}, [3, 4]),
     "its rewind": ([wrote(EARLIER, 1, 6, rewinds=1)], "r<2", {"heeded": (2,)}, []),
     "a backup's other one": ([wrote(EARLIER, 1, 4, rewinds=1)], "r<2", {"heeded": (4,)}, [3, 4]),
+    "a backup from before it": ([wrote(EARLIER, 1, 4, rewinds=1)], "a", {"heeded": (2,)}, [3, 4]),
+    "a machine that missed it": (
+        [wrote(EARLIER, 1, 4, rewinds=1)],
+        "a",
+        {"heeded": (2,), "is_apart": True},
+        [],
+    ),
     "and a rewind after the upgrade": (OLD, "a r<5", {}, [3, 4, 6]),
 }
 

@@ -71,7 +71,12 @@ class Claim:
         claimant, page = self.claimant, self.page
         progress = None if claimant.is_apart else notes.progress(claimant.path(), page.id)
         return Facts(
-            claimant.remembers, claimant.months_after, progress, page.is_guest, page.rewinds
+            claimant.remembers,
+            claimant.months_after,
+            progress,
+            page.is_guest,
+            page.rewinds,
+            claimant.is_apart,
         )
 
     def verdict(self, stretches: list[Stretch] | None = None) -> Verdict:

@@ -65,6 +65,8 @@ class Facts(NamedTuple):
     is_guest: bool = False
     heeded: tuple[int, ...] = ()
     """The cuts of the rewinds that the last writer's history had."""
+    is_apart: bool = False
+    """Whether the folder is one machine's own, which may have missed a rewind."""
 
     def first_abandoned(self, stretch: Stretch, cut: int) -> int:
         """The files from this time on hold a put from the cut on."""
@@ -84,6 +86,9 @@ def judge(stretches: Sequence[Stretch], past: Past, facts: Facts) -> Verdict:
     verdict, shared = Verdict([], []), count_shared(facts.heeded, past.rewinds)
     for n, stretch in enumerate(stretches):
         cuts = past.rewinds[count_heeded(stretch, shared) :]
+        if stretch.start == EARLIER and not facts.is_apart:
+            # Nobody signed these. Those past a rewind that the run lacks were written after it.
+            cuts += facts.heeded[shared : stretch.rewinds]
         ends = [facts.first_abandoned(stretch, cut) for cut in cuts]
         if not known[n]:
             ends.append(stretch.first)
