@@ -3,6 +3,7 @@
 The tests take a sample of the messages. Run this file for each of them.
 """
 
+from contextlib import nullcontext
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
@@ -54,7 +55,7 @@ def carry_over(world):
         return lambda _: opened
 
     with (
-        patch.object(stored_run, "SqliteStore", store(world.keys)),
+        patch.object(stored_run, "open_copy", lambda path: nullcontext(store(world.keys)(path))),
         patch.object(stored_run.StoredRun, "_listed", lambda _: disks),
         patch.object(drafting, "SqliteStore", store(keys)),
     ):
