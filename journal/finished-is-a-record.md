@@ -74,10 +74,26 @@ rank looks at its parent's arguments, and names it only if it is `/bin/sh -c` wi
 The wrapper of `os._exit` stays. Forked workers always leave that way, and without it their end could not be told from a kill. A program that took the
 function before its join passes it by, which can only fail a job, and not in a plain command.
 
+## A rank that cannot write its note
+
+Such a rank was judged by its command's status alone, so behind a pipe the job gave 0 though it failed after its close. A note was also
+deleted when a later write to it failed, which hid a kill in the same way.
+
+Now a supervised rank tries a write before it joins, and is refused if that fails. It first waits up to 120 s for a full or failing disk.
+The note is then written over in place and never deleted, so a disk that fills later has room for the status. A rank is excused if it is
+the whole command, if it is optional, or if 137, which stands for no status, is in `ok_statuses`.
+
+| Option, none of which was built | Why not |
+| --- | --- |
+| The supervisor fails each rank that joined and left no note | It fails a job at its end for a cause that was known at its start |
+| Refuse only after the join | The brokers forgive a reader that leaves with no read due, so the pipe could hide the refusal too |
+| Excuse `mpirun`, `srun` and container runtimes, which pass a status on | That is a guess from a command's words. A script inside them may hide the status |
+
 ## What stays
 
-- A rank that cannot write to the run's folder leaves no note, and is judged by its command's status and by its brokers.
+- With 137 in `ok_statuses`, a rank that cannot write its note is judged by its command's status and by its brokers.
 - If a job of shares fails or is stopped from outside, a guest archiver on a machine that keeps no last status cannot tell that it had reads left. That job does not give 0.
+  The stop's note cannot tell it in time: a broker writes that as it exits, and a live archiver may hear of the stop before.
 - A daemon of `multiprocessing` that is killed after its close is not noticed. If it is a pool's worker with a task in hand, the pool waits for ever, so no job gives 0.
 - While a step that lacks a task still runs, its partners wait for `stalled`. The rule speaks only of tasks that have ended.
 - A rank that restarts after checkpoints have passed it lacks the reads that it made after its own last checkpoint. It sees `link.detached`, and `next_time` says where it stopped.

@@ -6,4 +6,3 @@ The [known issues](../../README.md#known-issues) list every open bug. What a fix
 | Name | Found by | How it shows | Cause | Tried |
 | --- | --- | --- | --- | --- |
 | `known/26`, `known/31` | Runs of 0.4.0 on about 1,000 machines | A dense schedule gave no first frames, and brokers outlived SIGTERM | Not known. [Two candidates](../dense-set-up.md) for the first are fixed | Neither showed on one host, with up to 400 brokers. `tests/runs/test_sigterm_to_every_broker.py` passes with 16 brokers. No test shows either bug |
-| `exits/01` | The tester of [the rule](../finished-is-a-record.md) | A job gives 0, though a rank failed after its close | A pipe or script hid its status, and it could not write its note in the run's folder | Nothing. Failing every rank without a note would refuse models in containers that mount the folder read-only |

@@ -13,6 +13,7 @@ from typing import Any, Literal, TypeVar
 from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
+from gridlink.client.calls.exit_note import require_room
 from gridlink.client.checkpoint import take_no_more
 from gridlink.client.direct import Sender, callee
 from gridlink.client.frame import Frame
@@ -118,6 +119,7 @@ def join(
         )
     check_world(component, spec.ranks)
     rank = find_rank(component, spec.ranks, rank)
+    require_room(folder, component, rank, spec)
     locator = RunLocator.of_rank(folder, manifest, component, rank)
     place = folder.inheritance_dir / component
     component_carryover = place if place.exists() else None

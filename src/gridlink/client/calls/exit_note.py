@@ -2,24 +2,35 @@
 
 The brokers cannot know it: a link ends in `finally` or `with`, long before the process does. A
 note is a word and two process ids, to which the exit adds its status. A killed process adds
-nothing, so the word is written beforehand.
+nothing, so the word is written beforehand. A missing note proves nothing, so a rank whose job
+needs its note may not join without one.
 """
 
 import atexit
+import errno
+import logging
 import os
 import re
+import signal
 import sys
+import time
 from contextlib import suppress
 from functools import cache, wraps
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 from gridlink.client.calls._exit_status import append_at_exit
-from gridlink.errors import EndOfStream, RunStopped, StepReleased
+from gridlink.config.spec import ComponentSpec
+from gridlink.errors import ConfigError, EndOfStream, GridlinkError, RunStopped, StepReleased
+from gridlink.util import file_errors
 from gridlink.wire.folder import RunFolder
 
+log = logging.getLogger(__name__)
+
 START = "GRIDLINK_START"
-"""The variable that names one start of a task."""
+"""The variable that names one start of a task: its supervisor's process id, "-" and a token."""
+KILLED = 128 + signal.SIGKILL
+"""Stands for the status of a rank that has ended its link and has left none."""
 OPEN, UNWINDING, ENDED = "open", "unwinding", "ended"
 """The link has not ended; it closed during an exception; it has ended in any other way."""
 DETACHING, RAISED = "detaching:", "raised:"
@@ -28,6 +39,9 @@ _ONE_PROGRAM = re.compile(
     rb"/bin/sh\0-c\0(?!.*(?<![^\s\0])(?:\.|source|eval)\s)(?:[^;&|()`!\n]|>&)*"
 )
 """The arguments of a shell that runs one program, and exits with that program's status."""
+_NO_ROOM = errno.ENOSPC, errno.EDQUOT
+_PAUSE = 0.5
+_COORDINATOR_PATIENCE = 20.0
 _latest: dict[Path, "ExitNote"] = {}
 """Those of this process's last link as each rank."""
 
@@ -42,7 +56,7 @@ class Ending(NamedTuple):
 
 
 class ExitNote:
-    def __init__(self, folder: RunFolder, component: str, rank: int) -> None:
+    def __init__(self, folder: RunFolder, component: str, rank: int, spec: ComponentSpec) -> None:
         self._path = _notes(folder, component).absolute() / f"{rank}.{os.environ.get(START, '')}"
         if not (earlier := _latest.get(self._path)):
             append_at_exit(os.fsencode(self._path))
@@ -50,10 +64,13 @@ class ExitNote:
         self.is_orderly = False
         """Whether the link has closed, and not during an exception."""
         _latest[self._path] = self
-        self._is_pooled = _is_worker()
+        self._is_pooled, self._spec = _is_worker(), spec
+        if self._is_pooled:
+            self.say("")
+        elif not self.say(OPEN) and _insist(folder, component, spec, self._path):
+            self._word = OPEN
         if os.path.isdir(self._path.parent):  # It is supervised, even if its launcher drops START.
             _watch_quick_exits()
-        self.say("" if self._is_pooled else OPEN)
 
     def closing(self, life: int, unwinding: bool, detaches: bool) -> bool:
         """Before the brokers hear of it. False if a crash that follows might go unnoticed."""
@@ -69,13 +86,13 @@ class ExitNote:
     def say(self, word: str) -> bool:
         try:
             if word:
-                self._path.touch(0o600)
-                self._path.write_text(f"{word}@{os.getpid()}@{_bearer()}")
+                _write(self._path, word)
             elif self._word:
                 self._path.unlink(missing_ok=True)
         except OSError:
-            with suppress(OSError):  # On a full disk, a note without a status would mean a kill.
-                self._path.unlink()
+            if _is_excused(self._spec):
+                with suppress(OSError):  # A note without a status would mean a kill.
+                    self._path.unlink()
             return False
         self._word = word
         return True
@@ -87,6 +104,17 @@ class ExitNote:
                 self._path.touch(0o600)
                 with self._path.open("a") as file:
                     file.write(f" {status}")
+
+
+def require_room(folder: RunFolder, component: str, rank: int, spec: ComponentSpec) -> None:
+    """Raise `ConfigError` if the job needs this rank's note, and the rank cannot write one.
+
+    It comes before the join, so that the rank counts as missing whatever status its command gives.
+    """
+    trial = _notes(folder, component) / f"trial.{rank}"
+    if spec.command and _insist(folder, component, spec, trial):
+        with suppress(OSError):
+            trial.unlink()
 
 
 def read(folder: RunFolder, component: str, rank: int | None, start: str) -> dict[int, Ending]:
@@ -107,11 +135,15 @@ def read(folder: RunFolder, component: str, rank: int | None, start: str) -> dic
 def clear(folder: RunFolder, component: str, rank: int | None) -> None:
     """It makes the notes' folder too, so that only supervised ranks leave any."""
     with suppress(OSError):
-        for each in (notes := _notes(folder, component)).parent, notes:
-            each.mkdir(0o700, exist_ok=True)
+        _make_folders(folder, component)
     for note in _notes_of(folder, component, rank):
         with suppress(OSError):
             note.unlink()
+
+
+def _make_folders(folder: RunFolder, component: str) -> None:
+    for each in (notes := _notes(folder, component)).parent, notes:
+        each.mkdir(0o700, exist_ok=True)
 
 
 def _notes(folder: RunFolder, component: str) -> Path:
@@ -122,6 +154,65 @@ def _notes_of(folder: RunFolder, component: str, rank: int | None) -> list[Path]
     with suppress(OSError):
         return list(_notes(folder, component).glob("*" if rank is None else f"{rank}.*"))
     return []
+
+
+def _write(path: Path, word: str) -> None:
+    """Write over the old note, so that it keeps its room on a full disk."""
+    path.touch(0o600)
+    with path.open("r+") as file:
+        file.write(f"{word}@{os.getpid()}@{_bearer()}")
+        file.truncate()
+
+
+def _insist(folder: RunFolder, component: str, spec: ComponentSpec, path: Path) -> bool:
+    """Write a first note, or raise `ConfigError`. Gives False if the job can do without it.
+
+    A full or stalled file system is given time to recover.
+    """
+    if not (START in os.environ or os.path.isdir(path.parent)) or _is_excused(spec):
+        return False
+    deadline = 0.0
+    while True:
+        try:
+            if deadline:  # The supervisor may have met the same trouble.
+                _make_folders(folder, component)
+            _write(path, OPEN)
+            return True
+        except OSError as error:
+            may_pass = file_errors.is_outage(error) or error.errno in (*_NO_ROOM, errno.ENOENT)
+            if not deadline and not _is_supervised(folder, component):
+                return False
+            if not may_pass or 0 < deadline < time.monotonic():
+                raise ConfigError(
+                    f"This rank cannot write to {path.parent} ({error.strerror}), so its job "
+                    "could not tell whether it ends well. Let it write there. Or let its command "
+                    f"pass every failure on, and add {KILLED} to `ok_statuses`."
+                ) from None
+            if not deadline:
+                deadline = time.monotonic() + file_errors.PATIENCE
+                log.warning("Waiting up to %.0f s to write: %s", file_errors.PATIENCE, error)
+        time.sleep(_PAUSE)
+
+
+def _is_supervised(folder: RunFolder, component: str) -> bool:
+    """Whether a supervisor has started the component. An earlier job may have left the folder."""
+    from gridlink.client import admin  # A rank that can write need not load it.
+
+    try:
+        view = admin.browse(folder, _COORDINATOR_PATIENCE)
+    except GridlinkError:
+        return START in os.environ
+    return bool(view.components[component].supervised(view.run))
+
+
+def _is_excused(spec: ComponentSpec) -> bool:
+    """Whether the run file accepts a rank without a status, or its command's is the rank's own."""
+    if spec.optional or spec.is_ok(KILLED):
+        return True
+    with suppress(OSError):
+        parent = Path(f"/proc/{_bearer()}/stat").read_bytes().rpartition(b")")[2].split()[1]
+        return os.environ.get(START, "").startswith(f"{int(parent)}-")
+    return False
 
 
 def _is_worker() -> bool:

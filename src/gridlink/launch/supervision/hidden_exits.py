@@ -1,14 +1,10 @@
 """What the notes of a task's ranks say against the status 0 of its command."""
 
-import signal
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from gridlink.client.calls.exit_note import DETACHING, OPEN, RAISED, UNWINDING, Ending
+from gridlink.client.calls.exit_note import DETACHING, KILLED, OPEN, RAISED, UNWINDING, Ending
 from gridlink.config.spec import ComponentSpec
-
-_KILLED = 128 + signal.SIGKILL
-"""Stands for the status of a rank that has ended its link and has left none."""
 
 
 class Fault(NamedTuple):
@@ -25,10 +21,10 @@ def fault_of(ending: Ending, spec: ComponentSpec) -> Fault | None:
         return Fault(f"had left on {word.removeprefix(RAISED)}")
     if status is None and word in (OPEN, UNWINDING):
         return Fault("had been killed, or had left by _exit without an orderly close")
-    if spec.is_ok(_KILLED if status is None else status):
+    if spec.is_ok(KILLED if status is None else status):
         return None
     if status is None:
-        remedy = f"If that is how it ends, add {_KILLED} to `ok_statuses`."
+        remedy = f"If that is how it ends, add {KILLED} to `ok_statuses`."
         what = "had been killed after it had ended its link, or had left by _exit or exec"
         return Fault(what, remedy)
     if word == UNWINDING:
