@@ -270,6 +270,18 @@ def test_a_close_after_a_mismatch_vouches_for_no_other_output(story):
     air.abort()
 
 
+def test_nor_for_the_put_that_raised_though_the_model_then_asks_next_time(story):
+    run = story(pair(OCEAN), brokers=4)
+    air = run.link("air", broker="b2")
+    crash_apart(run), read(air, 0)
+    put_other_values(ocean(run, 1), 10)
+    with pytest.raises(gridlink.ReplayMismatch):
+        put_other_values(south := ocean(run, 0), 10)
+    south.next_time("out"), south.close()
+    awaits_vouching(run, Pending(air.get, "ocean", 10).still_waits())
+    air.abort()
+
+
 @pytest.mark.parametrize("way", ["a later put", "a close", "a put after a mismatch"])
 def test_a_rank_that_goes_on_past_its_saved_put_vouches_for_it(story, way):
     run = story(pair(OCEAN), brokers=4)
