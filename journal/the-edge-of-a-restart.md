@@ -74,6 +74,17 @@ Each gave a mixed frame with real ranks, and has a test in `tests/runs/test_vouc
 | An edit left one rank, which needs no vouching, and the withheld step was served | The edit begins a launch, and a single rank that has launches vouches too |
 | A restart spared a detached rank, and the coordinator asked only whether that rank was replaced | It asks up to the first rank that has not detached |
 
+A later reader found a sixth. A rank caught `ReplayMismatch`, asked `next_time(output)`, as for its log, and closed. The question made the close
+look like the end of a finished replay, so it vouched for the put that had raised. Now only a put or a get does, as rule 31 says.
+
+## An open bug: a rank that nobody reads
+
+`vouching/01`. The edge belongs to a whole component. So a rank that was ahead, has joined again and makes no call holds up the reads of its peers'
+new puts, and then those puts, even if no reader needs its cells. 0.7.0 went on. The waiting calls raise `PeerStalled` after `timeouts.stalled`, and
+name the rank. Repeating its last put, or closing, ends the wait. `tests/known_issues/test_idle_ranks_after_a_restart.py` shows the wait and the error.
+
+No fix was tried. The edge would have to depend on which ranks each reader needs, also for a guest that comes later, and that changes `protocol/edge.m`.
+
 ## After an unclean end
 
 Every rank joins anew after a power cut, so the same rule applies, with no digest involved. `withheld_from` is part of a shard's state, and goes

@@ -67,3 +67,24 @@ switched off. So did its form in 0.7.0, against 0.7.0's source. The cause was no
   in `runs/test_limits_and_threads.py`, is unchanged. A reader of a stand-in that does put only a region still needs one descriptor for that get.
 - **After a supervisor's restart, a read mixed two lives.** That had been [mended](../the-edge-of-a-restart.md) by then, and its test now forces
   the order of joins that showed it.
+
+## A reading of those replacements, and of the last changes by first readers
+
+This reader wrote none of them. The verdicts come from reading the changes, unless they say otherwise. No limit or seed was changed in any.
+
+| Test | Verdict |
+| --- | --- |
+| `test_what_a_rank_trusts.py`, a frame built in place | As strict: one assertion and one read more. It is as weak as before against the waits in `pins.py` |
+| The same file, a replaced rank (3 cases) | As strict. The successor's first read changed because the old one is now refused. The fault and the checks on the old rank are the same |
+| `test_killed_halfway.py` | As strict. Only a random id that did not exist before is left out |
+| `test_seats_and_stops.py` | The same test |
+| `test_changeover_of_bounds.py` | Stricter |
+| `test_masks_that_an_edit_owes.py`, a crash | **The fault's timing was changed,** and the test was wrong without that: it demanded a refusal where none is due. To check this, the old timing was run nine times, allowing a refusal or none. Eight were refused, one was mended unasked, and all nine gave the right mean. No test keeps the early crash |
+| `test_archive_histories.py`, a rank over land | **The workload was changed, and that hid a regression.** Its checks of the archive are as strict. The old workload's wait is now an open bug, in `known_issues/test_idle_ranks_after_a_restart.py` |
+| `restore()` in `test_archive_drafts_of_other_histories.py` | Stricter for a start that is wrongly let through. Like the old form, it does not notice a needless refusal |
+| `test_days_that_are_made_again_without_monthly_leave_no_old_totals` | As strict: it adopts as it did before |
+| `test_stale_files.py` | As strict. The one changed row now states a fact that the writer records, and its old input is a new row, with the opposite result |
+| `test_nor_does_such_a_copy_of_a_folder_that_has_no_seal` | As strict. It keeps the check by file times, and a new test has the check by generation |
+| `test_vouching.py`, a get that cannot end | Stricter: it also runs without checkpoints |
+| `test_saved.py`, synced puts, and `test_two_way.py`, a rank killed after its get | Sound. Each still makes every read that it made, and bounds where the reader must begin |
+| `chaos/test_found.py`, a get that is not starved | **Weaker.** Its old first get is now refused, which it asserts. But it then reads in order, so nothing can starve, and it no longer tests what its name says. Giving the reader checkpoints does not bring the case back: that get is refused too |
