@@ -238,6 +238,7 @@ describes today's system.
 | [strays-by-the-runs-corners](paths/strays-by-the-runs-corners.patch) | [`conserve` after a runoff map](bugs/methods-08-conserve-after-a-runoff-map.md) |
 | [straight-edges](paths/straight-edges.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
 | [ties-and-seams-as-in-oasis](paths/ties-and-seams-as-in-oasis.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
+| [tracing-the-whole-job](paths/tracing-the-whole-job.patch) | [Where the time goes](where-the-time-goes.md) |
 | [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |
 | [views-refused-by-a-search](paths/views-refused-by-a-search.patch) | [Arrays that share memory](bugs/clients1-13-out-arrays-share-memory.md) |
 | [widen-at-once-for-a-missed-record](paths/widen-at-once-for-a-missed-record.patch) | [A wider mask changed reads, dropped others, and spoilt a recording](bugs/parts8-02-what-a-wider-mask-disturbs.md) |

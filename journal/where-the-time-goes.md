@@ -150,7 +150,7 @@ The limits are those of the median machine.
 
 ## How it was measured, and what was not
 
-The runs were `benchmarks.scale demo`, with throwaway additions. Each rank noted the time and its processor time around every call. On each machine a sampler
+The runs were `benchmarks.scale demo`, with [throwaway additions](paths/tracing-the-whole-job.patch). Each rank noted the time and its processor time around every call. On each machine a sampler
 read the processor clocks of all the run's processes and of the kernel's threads every 20 ms, with the idle, disk-wait and steal times in `/proc/stat`.
 The machines' clocks were compared before each run.
 

@@ -36,7 +36,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A put ahead was read, lost and replaced](a-put-ahead-was-read-and-lost.md)
 - [A rank that nobody read cost the run its cuts](a-rank-that-nobody-read-cost-the-run-its-cuts.md)
 - [An archiver's rank exited with 0, since one that waited in another folder passed for ended](a-rank-that-waited-elsewhere-passed-for-ended.md)
-- [A sum that CDO dated anew passes for snapshots if its input said so (open)](a-redated-sum-of-snapshots.md)
+- [A sum that CDO dated anew passes for snapshots if its input said so](a-redated-sum-of-snapshots.md)
 - [A replaced rank that was cut off finished its poll](a-replaced-rank-finished-its-poll.md)
 - [After a restore, a viewer that stayed failed every job](a-restore-under-a-viewer-that-stays.md)
 - [A put took a rounded missing-value mark for data](a-rounded-mark-was-put-as-data.md)
@@ -512,7 +512,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [Another launch's failure restarted a finished model, and failed its job](jobs51-01-another-launchs-failure-fails-a-finished-job.md)
 - [A failed launch idles its job if srun's output is redirected (open)](jobs51-03-a-hidden-failed-launch.md)
 - [After an edit, a reader's ranks wait for a sibling that has detached (open)](jobs51-04-a-detached-rank-is-awaited-after-an-edit.md)
-- [A run keeps a grid that 0.4.0 misread (open)](k16-a-misread-grid-stays.md)
+- [A run keeps a grid that 0.4.0 misread](k16-a-misread-grid-stays.md)
 - [`gridlink report` took damaged files as they were](k26-damaged-report-files.md)
 - [A job without a first coordinator, or a holder after a power cut, did not ask for a next one](k34-waits-for-a-first-coordinator.md)
 - [A broker's long turn passes for its death](k35-long-turns.md)
@@ -855,15 +855,15 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A threshold hid the data's sum](standins51-01-a-threshold-hid-a-sum.md)
 - [Snapshots that xarray had added were taken for CDO's means](standins51-02-snapshots-added-by-xarray.md)
 - [Means that xarray had interpolated were still taken for means](standins51-03-timselmean-and-then-xarray.md)
-- [A quarter of a daily total was interpolated (open)](standins51-04-a-divided-total-was-interpolated.md)
+- [A quarter of a daily total was interpolated](standins51-04-a-divided-total-was-interpolated.md)
 - [A whole total was put four times, beside one that was divided](standins51-05-a-whole-total-beside-a-divided-one.md)
 - [Snapshots in metres were refused beside `timselsum`](standins51-06-snapshots-beside-timselsum.md)
 - [A missed record that was corrected in part was skipped (partly open)](standins51-07-a-record-corrected-in-part.md)
 - [A stand-in's miss in one output hid a miss in another](standins51-07b-two-misses-share-a-note.md)
 - [Three guesses from CDO's history were undone](standins52-guesses-that-were-undone.md)
-- [Totals are interpolated as the second factor after their own mask (open)](standins53-01-totals-after-their-own-mask.md)
+- [Totals are interpolated as the second factor after their own mask](standins53-01-totals-after-their-own-mask.md)
 - [A mask of wet days passed for the weights of a mean](standins53-02-a-mask-passed-for-weights.md)
-- [An older sum behind a mask makes a temperature a total (open)](standins53-03-a-masks-older-sum.md)
+- [An older sum behind a mask makes a temperature a total](standins53-03-a-masks-older-sum.md)
 - [A slow member of etcd was replaced again and again](starved-learner.md)
 - [A run that needed more than its disk was let in](storage-01-run-outgrows-its-disk.md)
 - [A closed consumer's reads outgrew the plan](storage-02-closed-consumer-outgrows-the-plan.md)
@@ -1065,7 +1065,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [`SCRIPR CONSERV` left holes at a pole](values51-01-a-corner-short-of-a-pole.md)
 - [Under TLS, calls for a dead broker hold up an `mpirun` that has drawn its port (open)](values51-02-tls-holds-up-mpirun.md)
 - [`SCRIPR CONSERV` doubled the flux round a pole](values52-01-a-pole-on-a-rounded-edge.md)
-- [A replay by ranks that each hold the whole grid miscounts a repeated column (open)](values52-02-a-replay-on-whole-grid-ranks.md)
+- [A replay by ranks that each hold the whole grid miscounts a repeated column](values52-02-a-replay-on-whole-grid-ranks.md)
 - [A get overwrote the land mask of an array whose values were a masked array](values7-01-get-changes-the-land-mask.md)
 - [A run of 0.4.0 with unlike halo copies could not go on](values7-02-run-with-halo-copies-is-refused.md)
 - [A first-order map of SCRIP was refused as second order](values7-03-first-order-scrip-map.md)

@@ -1,4 +1,4 @@
-# A sum that CDO dated anew passes for snapshots if its input said so (open)
+# A sum that CDO dated anew passes for snapshots if its input said so
 
 **Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
 

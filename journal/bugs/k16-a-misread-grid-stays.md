@@ -1,4 +1,4 @@
-# A run keeps a grid that 0.4.0 misread (open)
+# A run keeps a grid that 0.4.0 misread
 
 `K16`
 
@@ -14,4 +14,6 @@ corrected its [edges past a turn](values2-11-upgrade-strands-edges-past-a-turn.m
 A step has values and no geometry, so those steps would be read as if they had been put on the new grid. That is as true of a correction as of such a mistake: nothing says which of the
 two grids the model meant when it put them. A sound fix would keep both grids, and plan each step by its own. That was not built.
 
-**Test.** An expected failure in tests/runs/test_what_0_4_0_began_goes_on.py, on a folder that 0.4.0 wrote.
+**Ended** in 0.8.0: new steps on such a grid [need `--keep-old-grid`](../old-grids-and-what-files-leave-out.md).
+
+**Test.** tests/runs/test_what_0_4_0_began_goes_on.py, on a folder that 0.4.0 wrote.

@@ -1,4 +1,4 @@
-# A quarter of a daily total was interpolated (open)
+# A quarter of a daily total was interpolated
 
 **Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
 

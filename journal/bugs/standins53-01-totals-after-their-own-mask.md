@@ -1,4 +1,4 @@
-# Totals are interpolated as the second factor after their own mask (open)
+# Totals are interpolated as the second factor after their own mask
 
 **Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
 

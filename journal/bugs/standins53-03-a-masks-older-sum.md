@@ -1,4 +1,4 @@
-# An older sum behind a mask makes a temperature a total (open)
+# An older sum behind a mask makes a temperature a total
 
 **Since 0.8.0**, what was left open here is ended: see [Asking about stale labels](../asking-about-stale-labels.md). The rest of this file describes 0.7.0.
 
