@@ -74,11 +74,10 @@ Each gave a mixed frame with real ranks, and has a test in `tests/runs/test_vouc
 | An edit left one rank, which needs no vouching, and the withheld step was served | The edit begins a launch, and a single rank that has launches vouches too |
 | A restart spared a detached rank, and the coordinator asked only whether that rank was replaced | It asks up to the first rank that has not detached |
 
-The simulator's ranks still ask `next_time` before such a close, which since the next fix vouches for nothing. In 350 harsh seeds, 18 ranks closed
-right after a mismatch, and none of them owed a vouch. A seed in which one does would show as a hang.
-
 A later reader found a sixth. A rank caught `ReplayMismatch`, asked `next_time(output)`, as for its log, and closed. The question made the close
-look like the end of a finished replay, so it vouched for the put that had raised. Now only a put or a get does, as rule 31 says.
+look like the end of a finished replay, so it vouched for the put that had raised. That is open, as `vouching/02`. Letting only a put or a get vouch
+for it took one line, and was undone. A model whose last put differed then had no way to let the saved step stand, and its readers raised
+`PeerLost`, as the simulator's dense seed 0 showed. A fix needs another call by which a model says so.
 
 ## An open bug: a rank that nobody reads
 

@@ -11,6 +11,7 @@ import gridlink
 from gridlink.client import admin
 from gridlink.wire import messages as m
 from tests.harness import PATIENCE, gridlink_command, wait_until
+from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.runs.mishaps import cut_power
 from tests.runs.stories import (
     INDEX,
@@ -270,6 +271,7 @@ def test_a_close_after_a_mismatch_vouches_for_no_other_output(story):
     air.abort()
 
 
+@open_bug("vouching/02")
 def test_nor_for_the_put_that_raised_though_the_model_then_asks_next_time(story):
     run = story(pair(OCEAN), brokers=4)
     air = run.link("air", broker="b2")
@@ -278,8 +280,8 @@ def test_nor_for_the_put_that_raised_though_the_model_then_asks_next_time(story)
     with pytest.raises(gridlink.ReplayMismatch):
         put_other_values(south := ocean(run, 0), 10)
     south.next_time("out"), south.close()
-    awaits_vouching(run, Pending(air.get, "ocean", 10).still_waits())
-    air.abort()
+    found = outcome(air.get, "ocean", 10)
+    promised(isinstance(found, gridlink.PeerLost), "the frame mixes two lives")
 
 
 @pytest.mark.parametrize("way", ["a later put", "a close", "a put after a mismatch"])

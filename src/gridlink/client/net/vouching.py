@@ -77,7 +77,7 @@ class Vouching:
 
     def closing(self) -> None:
         """A close in good order begins. One that breaks off a replay vouches for no output."""
-        if self.owed.keys().isdisjoint(self._replaying | self._differed.keys()):
+        if self._replaying.isdisjoint(self.owed):
             self._differed.clear()
             self._vouch(dict.fromkeys(self.owed, m.ANY))
 
