@@ -10,11 +10,11 @@ BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 
 QUICK := tests/config tests/wire tests/plan/test_pieces.py tests/plan/test_schedule.py \
-	tests/runs/test_time.py tests/runs/test_stored_run.py tests/simulator/test_rules.py
+	tests/exchange/test_time.py tests/upgrade/test_stored_run.py tests/simulator/test_rules.py
 LOWEST := tests/config tests/wire/test_tls_*.py \
-	tests/bindings/test_arrays_without_memory.py tests/bindings/test_stand_in.py \
-	tests/bindings/test_totals_and_means.py tests/apps/test_archive_formats.py \
-	tests/apps/test_monitor.py tests/apps/test_status.py tests/runs/test_values_of_methods.py
+	tests/arrays/test_arrays_without_memory.py tests/stand_in/test_stand_in.py \
+	tests/stand_in/test_totals_and_means.py tests/archive/test_archive_formats.py \
+	tests/status/test_monitor.py tests/status/test_status.py tests/values/test_values_of_methods.py
 CRYPTOGRAPHY := 42 43 44 45 46 47 48 49 50 51
 BUILD_INPUTS := pyproject.toml setup.py $(shell find src -name '_*.c' -o -name '*.h')
 
@@ -77,7 +77,7 @@ tls: .venv/installed-for-tests
 		$(BIN)/pip install --quiet --disable-pip-version-check --no-deps --upgrade \
 			--target build/cryptography/$$major "cryptography==$$major.*"; \
 		PYTHONPATH=$(CURDIR)/build/cryptography/$$major \
-			$(BIN)/pytest -q tests/wire/test_tls_*.py tests/runs/test_tls.py $(ARGS); \
+			$(BIN)/pytest -q tests/wire/test_tls_*.py tests/security/test_tls.py $(ARGS); \
 	done
 
 veros-jcm: .venv-models/installed

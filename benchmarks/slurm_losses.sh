@@ -43,7 +43,7 @@ for node in none "$@"; do
     cp ocean atmosphere "$top"/examples/slurm/* $node
     (
         cd $node
-        NODES=6 "$top/tests/launch/slurm_cluster.sh" "$PWD/slurm" "$top/benchmarks/slurm_losses.sh" --inside $node
+        NODES=6 "$top/tests/support/slurm/slurm_cluster.sh" "$PWD/slurm" "$top/benchmarks/slurm_losses.sh" --inside $node
         grep -q "All components finished" slurm-1.out
         { sha256sum ./*.day25.*; grep -h " J$" slurm-1.out | sort -u; } >bits
         cmp bits ../none/bits

@@ -25,8 +25,8 @@ import numpy as np
 from gridlink.grids.grid import Grid
 from gridlink.regrid.mapfile import read_rows
 from gridlink.regrid.weights import weights
-from tests.grids import shapes
-from tests.grids.shapes import REAL_GRIDS
+from tests.support.grids import shapes
+from tests.support.grids.shapes import REAL_GRIDS
 
 GRIDLINK = Path(sys.executable).with_name("gridlink")
 

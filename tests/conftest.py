@@ -12,7 +12,7 @@ os.environ["GRIDLINK_DISPOSABLE"] = "1"  # Small disks are made of tmpfs, and /t
 os.environ["HWLOC_COMPONENTS"] = "-gl"
 # A script that starts pytest with & has it ignore SIGINT, and the tests' children would too.
 signal.signal(signal.SIGINT, signal.default_int_handler)
-pytest.register_assert_rewrite("tests.harness", "tests.runs.mishaps", "tests.runs.stories")
+pytest.register_assert_rewrite("tests.harness", "tests.support")
 # Every run tries the same examples, unless `--hypothesis-profile default` asks for new ones.
 # Hypothesis would otherwise also draw on the constants of whichever modules a worker has imported.
 settings.load_profile("ci")
@@ -60,3 +60,45 @@ def start_run(tmp_path):
             return run.up() if up else run
 
         yield start
+
+
+@pytest.fixture
+def story(start_run, monkeypatch):
+    """As `start_run`, and the run has `link` for a rank in this process and `puppet` for another.
+
+    Both take `broker=`, the rank's own broker, and use the stories' grid unless given one.
+    """
+    import gridlink
+    from tests.support.puppet import Puppet
+    from tests.support.stories import GRID
+
+    runs, links = [], []
+
+    def start(text, **settings):
+        run = start_run(text, **settings)
+
+        def link(component, rank=0, broker="", **options):
+            monkeypatch.setenv("GRIDLINK_BROKER", broker)
+            links.append(run.join(component, rank, **{"grid": GRID, **options}))
+            monkeypatch.delenv("GRIDLINK_BROKER")
+            return links[-1]
+
+        def puppet(component, rank=0, broker=None, **options):
+            return Puppet(run, component, rank, broker, {"grid": GRID, **options})
+
+        def guest(name, inputs, **options):
+            links.append(gridlink.attach(name, inputs, run=run.dir, **{"grid": GRID, **options}))
+            return links[-1]
+
+        run.link, run.puppet, run.guest = link, puppet, guest
+        runs.append(run)
+        return run
+
+    yield start
+    for run in runs:
+        if run.dir.exists():
+            run.folder.stopped_file.touch()
+        while names := list(run.broker_processes()):
+            run.kill_broker(*names)
+    for link in links:
+        link.abort()

@@ -8,14 +8,14 @@ import sys
 import pytest
 
 from tests.harness import wait_until
-from tests.launch.runs import coupled
+from tests.support.launch.runs import coupled
 
 TWO_TESTS = """
 import threading
 
 import gridlink
 from tests.harness import wait_until
-from tests.launch.runs import coupled
+from tests.support.launch.runs import coupled
 
 def has_link():
     return any(thread.name == "gridlink" for thread in threading.enumerate())

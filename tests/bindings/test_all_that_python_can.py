@@ -14,7 +14,7 @@ from gridlink.apps.embedding.build import SOURCES
 from gridlink.apps.embedding.corners import fortran_polygons
 from gridlink.apps.embedding.joined import Joined
 from gridlink.errors import ReplayMismatch
-from tests.bindings.compiling import build, need
+from tests.support.compiling import build, need
 
 WIND = """
 timeouts.lost = "2s"

@@ -7,8 +7,8 @@ import sys
 from pathlib import Path
 
 import gridlink
-from tests.bindings.compiling import PROGRAMS, need
 from tests.harness import cli
+from tests.support.compiling import PROGRAMS, need
 
 
 def foreign_header(folder):

@@ -9,7 +9,7 @@ import xarray as xr
 from gridlink import UsageError
 from gridlink.client.model_time import model_time
 from gridlink.config.spec import RunSpec
-from tests.bindings.netcdf_files import grid_of
+from tests.support.netcdf_files import grid_of
 
 NOLEAP = RunSpec(components={}, start="2032-02-28 00:00:00", calendar="365_day")
 

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from tests.bindings.compiling import build
-from tests.bindings.test_the_models_process import dataset
-from tests.launch.test_what_counts_as_finished import job
-from tests.runs.stories import model
+from tests.support.compiling import build
+from tests.support.launch.scripts import job
+from tests.support.netcdf_files import dataset
+from tests.support.stories import model
 
 
 @pytest.mark.parametrize("status", [0, 3])

@@ -8,27 +8,11 @@ import pytest
 
 from gridlink import Grid, GridlinkError, errors
 from gridlink.apps.embedding.build import SOURCES
-from tests.bindings.compiling import PROGRAMS, build, config, need
-from tests.bindings.netcdf_files import dataset, grid_of
 from tests.harness import cli, wait_until
+from tests.support.compiled_runs import RELAY
+from tests.support.compiling import PROGRAMS, build, config, need
+from tests.support.netcdf_files import dataset, grid_of
 
-RELAY = """
-[components.source]
-ranks = 1
-outputs.out = { every = 60, fields = { ice = { levels = 2 }, u = { dtype = "float32" } } }
-
-[components.relay]
-ranks = 1
-inputs.in = { from = "source.out" }
-inputs.points = { from = "source.out", fields = ["u"], grid = "other" }
-outputs.out = { every = 60, fields = { ice = { levels = 2 }, u = { dtype = "float32" } } }
-
-[components.python]
-ranks = 1
-inputs.in = { from = "source.out" }
-inputs.points = { from = "source.out", fields = ["u"], grid = "other" }
-inputs.back = { from = "relay.out" }
-"""
 DUMP = np.dtype(
     [
         ("ice", "f8", (2, 7, 9)),

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.bindings.compiling import build
-from tests.runs.meanings import band
+from tests.support.compiling import build
+from tests.support.meanings import band
 
 RUN = """
 [components.surfaces]

@@ -7,9 +7,9 @@ import netCDF4
 import numpy as np
 import pytest
 
-from tests.bindings.compiling import build
 from tests.harness import gridlink_command
-from tests.launch.calendar_run import ends_with, job
+from tests.support.compiling import build
+from tests.support.launch.calendar_run import ends_with, job
 
 COMPILED = """
 run = { start = "2000-01-01", end = "2000-05-01" }

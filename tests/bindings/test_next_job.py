@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from tests.bindings.compiling import build
-from tests.runs.stories import globe
-from tests.runs.test_edits import edit
+from tests.support.compiling import build
+from tests.support.edits.editing import edit
+from tests.support.stories import globe
 
 GRID = globe(1, 1)
 

@@ -5,7 +5,7 @@ import pytest
 
 from gridlink import Grid
 from gridlink.config.spec import EARTH_RADIUS
-from tests.bindings.compiling import build
+from tests.support.compiling import build
 
 RUN = """
 [components.air]

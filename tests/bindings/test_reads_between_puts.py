@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 import gridlink
-from tests.bindings.compiling import build
+from tests.support.compiling import build
 
 RUN = """
 run.end = 80

@@ -3,12 +3,12 @@ import pytest
 
 import gridlink
 from gridlink import ConfigError, DataLost, EndOfStream, Grid, UsageError
-from tests.bindings.compiling import build
-from tests.bindings.netcdf_files import grid_of
-from tests.bindings.test_library import RELAY
 from tests.harness import Run, cli, gridlink_command
-from tests.runs import stories
-from tests.runs.stories import pair, put, read
+from tests.support import stories
+from tests.support.compiled_runs import RELAY
+from tests.support.compiling import build
+from tests.support.netcdf_files import grid_of
+from tests.support.stories import pair, put, read
 
 RUN = """
 [components.sea]

@@ -11,8 +11,8 @@ import pytest
 from gridlink import Grid, PeerLost
 from gridlink.apps.embedding.build import Library
 from gridlink.errors import ConfigError
-from tests.bindings.compiling import build
-from tests.bindings.netcdf_files import dataset
+from tests.support.compiling import build
+from tests.support.netcdf_files import dataset
 
 RUN = """
 timeouts.lost = "3s"

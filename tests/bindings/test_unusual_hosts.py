@@ -9,8 +9,8 @@ import sysconfig
 import numpy as np
 
 from gridlink.broker.disk import FolderDisk
-from tests.bindings.compiling import PROGRAMS, build
-from tests.runs.stories import GRID, globe, pair
+from tests.support.compiling import PROGRAMS, build
+from tests.support.stories import GRID, globe, pair
 
 
 def test_a_models_thread_local_data_leaves_gridlinks_threads_their_stacks(tmp_path):

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from gridlink import Grid
-from tests.bindings.compiling import build, config, need
+from tests.support.compiling import build, config, need
 
 COMPONENTS = """
 [components.model]

@@ -26,16 +26,18 @@ CHAOS = [
     "--bulky --behind 1 --hasty --durability disk --tls --fortran ice viewer",
 ]
 STORIES = [
-    "ambushes equal_pieces merges_under_faults backlogs memory_limit",
-    "lost_notes untold_checkpoint disk_use limits_and_threads stuck_disk interrupts absent_holders",
+    "failover/test_ambushes exchange/test_equal_pieces failover/test_merges_under_faults"
+    " exchange/test_backlogs exchange/test_memory_limit",
+    "failover/test_lost_notes failover/test_untold_checkpoint disks/test_disk_use"
+    " exchange/test_limits_and_threads disks/test_stuck_disk interrupts/test_interrupts"
+    " failover/test_absent_holders",
+    "slurm/test_slurm_losses launch/test_lost_shares etcd/test_voters etcd/test_rebuilt_records",
 ]
-LOSSES = "slurm_losses lost_shares voters rebuilt_records"
 
 
 def commands(seed, seconds):
     for names in STORIES:
-        yield ["pytest", "-q", "-n", "2", *(f"tests/runs/test_{n}.py" for n in names.split())]
-    yield ["pytest", "-q", "-n", "2", *(f"tests/launch/test_{n}.py" for n in LOSSES.split())]
+        yield ["pytest", "-q", "-n", "2", *(f"tests/{n}.py" for n in names.split())]
     for offset, options in enumerate(CHAOS):
         yield f"tests.chaos --seed {seed + offset} --seconds {seconds} {options}".split()
     yield f"tests.chaos.supervised --seed {seed} --faults 8".split()

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.grids.shapes import REAL_GRIDS
+from tests.support.grids.shapes import REAL_GRIDS
 
 
 @pytest.fixture

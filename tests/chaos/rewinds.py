@@ -11,8 +11,8 @@ from pathlib import Path
 
 from tests.chaos.supervised import Job, _kill, _outliving
 from tests.harness import REPOSITORY, wait_until
-from tests.runs.experiment import run_file
-from tests.runs.test_rewind_by_itself import INEXACT, require_one_version
+from tests.support.experiment import run_file
+from tests.support.rewind.inexact import INEXACT, require_one_version
 
 KINDS = ["rank", "ranks in turn", "broker and rank", "stop", "stop and rewind", "stop and edit"]
 _OF_BOTH_COPIES = ["two brokers", "power cut"]
@@ -27,7 +27,7 @@ _EDITS = [
 
 def cut_short(point, *arguments):
     """Run a command, and kill it at that change of a file, if it makes so many."""
-    words = [sys.executable, "-m", "tests.runs.dying", *map(str, (point, *arguments))]
+    words = [sys.executable, "-m", "tests.support.dying", *map(str, (point, *arguments))]
     subprocess.run(words, stdout=subprocess.DEVNULL, cwd=REPOSITORY)
 
 

@@ -17,7 +17,7 @@ from gridlink.client import admin
 from gridlink.launch.strays import is_alive, send
 from gridlink.wire.folder import RunFolder
 from tests.harness import gridlink_command
-from tests.launch import runs
+from tests.support.launch import runs
 
 _PATIENCE = 120
 _TEXT = runs.coupled(checkpoints=True, ranks=5, viewer=True)

@@ -9,9 +9,9 @@ from contextlib import suppress
 import psutil
 import pytest
 
-from tests.bindings.compiling import need
 from tests.chaos import record
 from tests.harness import REPOSITORY, wait_until
+from tests.support.compiling import need
 
 
 @pytest.fixture

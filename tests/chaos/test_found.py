@@ -13,9 +13,9 @@ from gridlink import UsageError
 from gridlink.wire import messages as m
 from gridlink.wire.channel import Channel
 from tests.harness import wait_until
-from tests.runs.mishaps import damage, stored
-from tests.runs.stories import GRID, Pending, model, pair, put, read, values
-from tests.runs.strangers import connect
+from tests.support.mishaps import damage, stored
+from tests.support.stories import GRID, Pending, model, pair, put, read, values
+from tests.support.strangers import connect
 
 
 def test_a_broker_notices_a_reset_that_comes_right_behind_data(start_run):

@@ -5,9 +5,9 @@ from random import Random
 
 import pytest
 
-from tests.almanac import CALENDARS, DAY, Almanac, starts_in
 from tests.harness import wait_until
-from tests.launch.calendar_run import assert_same_bits, ends_with, job, run_file
+from tests.support.almanac import CALENDARS, DAY, Almanac, starts_in
+from tests.support.launch.calendar_run import assert_same_bits, ends_with, job, run_file
 
 SEEDS = int(os.environ.get("MONTHS_SEEDS", 2))
 

@@ -9,7 +9,7 @@ from gridlink import ConfigError
 from gridlink.config.description import describe
 from gridlink.config.runfile import parse
 from gridlink.config.units import same_units
-from tests.runs.meanings import run_file
+from tests.support.meanings import run_file
 
 OUTPUT = """
 fields = { t = "degC", t2 = "Celsius", k = "K", u = "m s-1", v = "m/s", rho = "kg m-3", 2t = "K", \

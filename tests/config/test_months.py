@@ -16,7 +16,7 @@ from gridlink.config.times.calendars import date_at, day_number, month_and_day
 from gridlink.config.times.periods import count_due, due_times, next_due, nth, ordinal, round_up
 from gridlink.dates import month_around, time_label
 from gridlink.errors import ConfigError
-from tests.almanac import CALENDARS, DAY, Almanac, starts_in
+from tests.support.almanac import CALENDARS, DAY, Almanac, starts_in
 
 DATES = [(start, calendar) for calendar in CALENDARS for start in starts_in(calendar)]
 DATES += [("1582-08-10", "standard"), ("1582-10-31", "standard")]

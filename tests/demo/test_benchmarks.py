@@ -13,8 +13,8 @@ from benchmarks import compare, grids
 from benchmarks.result import Result
 from benchmarks.workload import WARM_UP, Workload
 from gridlink.apps.demo.lattice import Lattice
-from tests.bindings.compiling import need
 from tests.harness import PATIENCE, REPOSITORY
+from tests.support.compiling import need
 
 TINY = (
     "--ocean-ranks 3 --atmosphere-ranks 4 --ocean-grid 50x28 --atmosphere-grid 12x9 "

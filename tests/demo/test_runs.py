@@ -13,9 +13,9 @@ from gridlink.apps.demo.ledger import Ledger
 from gridlink.apps.demo.scenario import Scenario
 from gridlink.launch import locks
 from gridlink.wire.folder import RunFolder
-from tests.grids.shapes import REAL_GRIDS
 from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
-from tests.launch.runs import free_seeds, start_machine
+from tests.support.grids.shapes import REAL_GRIDS
+from tests.support.launch.runs import free_seeds, start_machine
 
 SMALL = ("demo", "--full", "--fraction", 0.008, "--step-seconds", 0.01, "--json")
 

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.bindings.compiling import need
-from tests.examples.pages import follow, shell
 from tests.harness import REPOSITORY
+from tests.support.compiling import need
+from tests.support.pages import follow, shell
 
 EXAMPLES = REPOSITORY / "examples"
 

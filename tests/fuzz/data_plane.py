@@ -28,8 +28,8 @@ from gridlink.plan.tiling import tiles
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from tests.fuzz.mutations import spoil_bytes, spoil_encoded
-from tests.plan.exchange import Exchange, couple, dealt, globe, loaded, tripolar
-from tests.plan.test_dense import as_stored
+from tests.support.plan.dense import as_stored
+from tests.support.plan.exchange import Exchange, couple, dealt, globe, loaded, tripolar
 
 FIELDS = {"f": FieldSpec(), "g": FieldSpec(), "deep": FieldSpec(dtype="float32", levels=2)}
 

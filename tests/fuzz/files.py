@@ -31,10 +31,10 @@ from gridlink.launch.edits.handover import carry_over
 from gridlink.plan.registration import register
 from gridlink.wire.folder import RunFolder, RunManifest
 from tests.fuzz.mutations import spoil_bytes
-from tests.plan.exchange import bits
-from tests.runs import stored
-from tests.runs.stories import GRID, INDEX, NORTH, SOUTH, pair, values
-from tests.runs.test_stored_run import TEXT, store
+from tests.support import stored
+from tests.support.plan.exchange import bits
+from tests.support.stories import GRID, INDEX, NORTH, SOUTH, pair, values
+from tests.support.upgrade.run_folder import TEXT, store
 
 RUN_FILE = """\
 [run]

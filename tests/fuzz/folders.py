@@ -22,9 +22,9 @@ from gridlink.plan.registration import register
 from gridlink.wire.folder import RunFolder
 from tests.fuzz.files import spoil_one
 from tests.harness import Run
-from tests.plan.exchange import bits
-from tests.runs.stories import GRID
-from tests.runs.test_stored_experiment import CARRIED, EDITED, job, store
+from tests.support.plan.exchange import bits
+from tests.support.stories import GRID
+from tests.support.upgrade.experiment import CARRIED, EDITED, job, store
 
 _NEXT = CARRIED.replace('fields.x = { units = "K" }\n', 'fields.x = { units = "degF" }\n')
 

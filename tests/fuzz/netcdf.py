@@ -15,12 +15,11 @@ from gridlink.regrid.export import write_map
 from gridlink.regrid.mapfile import needed, read_rows
 from gridlink.regrid.weights import weights
 from tests.fuzz.mutations import spoil_array, spoil_bytes
-from tests.grids import gridfiles
-from tests.grids.test_files_damage import streamed
-from tests.grids.test_files_formats import characters
-from tests.plan.exchange import globe, tripolar
-from tests.regrid.test_map_files import SCRIP_NAMES
-from tests.runs.stories import pair
+from tests.support.grids import gridfiles
+from tests.support.grids.encodings import characters, streamed
+from tests.support.grids.map_files import SCRIP_NAMES
+from tests.support.plan.exchange import globe, tripolar
+from tests.support.stories import pair
 
 _ATTRIBUTES = (
     *("units", "bounds", "coordinates", "scale_factor", "missing_value", "start_index"),

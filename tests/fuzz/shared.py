@@ -27,7 +27,7 @@ from gridlink.wire.segment import RankSegment, Segment
 from gridlink.wire.shared_memory import SharedMemory
 from tests.fuzz.data_plane import samples
 from tests.fuzz.mutations import INTEGERS, spoil_bytes, spoil_encoded
-from tests.plan.exchange import couple
+from tests.support.plan.exchange import couple
 
 _WORDS = (*INTEGERS, -(2**63), -(2**63) + 3, 4096, 1 << 20)
 

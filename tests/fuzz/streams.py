@@ -28,7 +28,7 @@ from gridlink.wire.tls import Tls
 from tests.fuzz.mutations import spoil_bytes, spoil_encoded
 from tests.fuzz.senseless import invent, kinds
 from tests.harness import PATIENCE
-from tests.runs.strangers import framed
+from tests.support.strangers import framed
 
 HELLO = m.Hello(m.PROTOCOL, "the token of these cases", "")
 _SIZES = (0, 1, 40, 16_360, 32_740, 65_536, 200_000, 1_100_000)

@@ -9,9 +9,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from tests.cluster.seeds import eventually
-from tests.cluster.test_etcd_member import open_member, seeds, unstarted  # noqa: F401
 from tests.fuzz.mutations import spoil_bytes
+from tests.support.etcd.members import open_member, seeds, unstarted  # noqa: F401
+from tests.support.etcd.seeds import eventually
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("FUZZ_SEEDS", "1"))))

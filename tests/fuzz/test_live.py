@@ -30,9 +30,8 @@ from tests.fuzz.mutations import spoil_bytes, spoil_encoded
 from tests.fuzz.senseless import invent, invent_body, kinds
 from tests.fuzz.streams import has_shaken_hands
 from tests.harness import PATIENCE
-from tests.runs.conftest import story  # noqa: F401
-from tests.runs.stories import GRID, INDEX, Pending, model, pair, put, read, table
-from tests.runs.strangers import connect, framed
+from tests.support.stories import GRID, INDEX, Pending, model, pair, put, read, table
+from tests.support.strangers import connect, framed
 
 pytestmark = pytest.mark.parametrize("seed", range(int(os.environ.get("FUZZ_SEEDS", "1"))))
 
@@ -102,7 +101,7 @@ class Bystanders:
 
 
 @pytest.fixture
-def live(story):  # noqa: F811
+def live(story):
     return Bystanders(story)
 
 
@@ -145,7 +144,7 @@ def test_damaged_handshakes_harm_nobody(live, seed):
     live.finish()
 
 
-def test_damaged_tls_harms_nobody(story, seed):  # noqa: F811
+def test_damaged_tls_harms_nobody(story, seed):
     dice, live = random.Random(seed), Bystanders(story, tls=True)
     context = ssl.create_default_context(cafile=live.run.dir / "tls.pem")
     context.check_hostname = False
@@ -294,7 +293,7 @@ def test_senseless_calls_of_one_rank_harm_no_other(live, seed):
     live.finish()
 
 
-def test_senseless_heritages_harm_no_other_rank(story, seed, monkeypatch):  # noqa: F811
+def test_senseless_heritages_harm_no_other_rank(story, seed, monkeypatch):
     """Their digests are sound, so only their contents can stop a shard."""
     dice, live = random.Random(seed), Bystanders(story, heirs=40)
     (live.run.folder.inheritance_dir / "heir").mkdir(parents=True)

@@ -17,7 +17,7 @@ from gridlink.wire.messages import AnyMessage
 from tests.fuzz.__main__ import TARGETS
 from tests.fuzz.cage import fuzz
 from tests.fuzz.files import RUN_FILE, heirs, recordings
-from tests.runs.stories import GRID, SOUTH, pair
+from tests.support.stories import GRID, SOUTH, pair
 
 
 @pytest.mark.parametrize("name", TARGETS)

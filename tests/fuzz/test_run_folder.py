@@ -11,14 +11,13 @@ import pytest
 
 import gridlink
 from tests.fuzz.mutations import spoil_bytes
-from tests.runs.conftest import story  # noqa: F401
-from tests.runs.stories import exchange, pair, put, read
+from tests.support.stories import exchange, pair, put, read
 
 SEEDS = range(int(os.environ.get("FUZZ_SEEDS", "1")))
 
 
 @pytest.fixture
-def stopped(story):  # noqa: F811
+def stopped(story):
     run = story(pair())
     ocean = run.link("ocean")
     exchange(ocean, run.link("air"), 0)

@@ -5,7 +5,7 @@ from gridlink.grids import polygons
 from gridlink.grids.cells import Cells
 from gridlink.grids.cover import Lookup, touching
 from gridlink.grids.grid import Grid
-from tests.grids import shapes
+from tests.support.grids import shapes
 
 GRIDS = [
     shapes.regular(9, -7),

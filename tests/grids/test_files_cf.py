@@ -6,7 +6,7 @@ import xarray
 
 from gridlink.grids.grid import Grid
 from gridlink.grids.polygons import vectors
-from tests.grids.gridfiles import (
+from tests.support.grids.gridfiles import (
     EAST,
     LAT,
     LAT_EDGES,

@@ -13,7 +13,8 @@ import pytest
 from gridlink.errors import ConfigError
 from gridlink.grids.files.netcdf import open_file
 from gridlink.grids.grid import Grid
-from tests.grids.gridfiles import SEA, axes, refusal, write
+from tests.support.grids.encodings import streamed
+from tests.support.grids.gridfiles import SEA, axes, refusal, write
 
 FORMS = ["NETCDF3_CLASSIC", "NETCDF3_64BIT_OFFSET", "NETCDF3_64BIT_DATA", "NETCDF4"]
 SST = {"sst": ("time lat lon", [np.where(SEA, 280.0, np.nan)] * 2)}
@@ -32,12 +33,6 @@ def test_a_file_cut_anywhere_is_refused(tmp_path, form, unlimited):
     for length in (*range(8, len(whole), len(whole) // 12), len(whole) - 1):
         (cut := tmp_path / f"{length}.nc").write_bytes(whole[:length])
         assert "damaged or cut short" in refusal(cut)
-
-
-def streamed(path, form):
-    """The file's bytes as a writer leaves them that cannot go back to count the records."""
-    whole, width = path.read_bytes(), 8 if form.endswith("DATA") else 4
-    return whole[:4] + b"\xff" * width + whole[4 + width :]
 
 
 @pytest.mark.parametrize("form", FORMS[:3])

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from gridlink.grids.grid import Grid
-from tests.grids.gridfiles import EAST, NORTH, quads, refusal, sheared, write
+from tests.support.grids.encodings import characters
+from tests.support.grids.gridfiles import EAST, NORTH, quads, refusal, sheared, write
 
 NODES, CENTRES = sheared(), sheared(3, 4, offset=0.5)
 CORNERS = [quads(values).reshape(12, 4) for values in NODES]
@@ -157,10 +158,6 @@ def test_mpas_is_in_radians_and_counts_its_corners(tmp_path, pad):
     grid = Grid.from_file(path, mask="maxLevelCell", mask_above=0)
     assert_is_the_grid(grid, (12,), SEA, True)
     np.testing.assert_allclose(grid.cells().model_area, 0.1)
-
-
-def characters(*lines):
-    return np.array(lines, "S32").view("S1").reshape(len(lines), 32)
 
 
 def supergrid(path, rows=7):

@@ -5,8 +5,8 @@ import pytest
 
 from gridlink.grids.grid import Grid
 from gridlink.grids.polygons import vectors
-from tests.grids.gridfiles import refusal
-from tests.grids.shapes import REAL_GRIDS
+from tests.support.grids.gridfiles import refusal
+from tests.support.grids.shapes import REAL_GRIDS
 
 pytestmark = pytest.mark.skipif(
     not REAL_GRIDS.is_dir(), reason="the published grid files are absent"

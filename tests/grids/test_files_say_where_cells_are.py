@@ -6,8 +6,8 @@ import pytest
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.regrid.weights import weights
-from tests.grids.gridfiles import EAST, NORTH, axes, quads, refusal, sheared, write
-from tests.grids.shapes import REAL_GRIDS, integrate
+from tests.support.grids.gridfiles import EAST, NORTH, axes, quads, refusal, sheared, write
+from tests.support.grids.shapes import REAL_GRIDS, integrate
 
 TRAP_FILES = REAL_GRIDS.with_name("trap-files")
 real = pytest.mark.skipif(not TRAP_FILES.is_dir(), reason="the published files are absent")

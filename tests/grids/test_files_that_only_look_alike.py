@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from gridlink.grids.grid import Grid
-from tests.grids import shapes
-from tests.grids.gridfiles import EAST, NORTH, SEA, quads, refusal, sheared, write
-from tests.regrid.test_every_place_counts_once import octahedral
+from tests.support.grids import shapes
+from tests.support.grids.gridfiles import EAST, NORTH, SEA, quads, refusal, sheared, write
+from tests.support.grids.overlapping import octahedral
 
 ORCA2 = shapes.REAL_GRIDS / "cf_orca2_tripolar_votemper.nc"
 

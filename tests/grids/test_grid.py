@@ -5,7 +5,7 @@ import pytest
 
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
-from tests.grids import shapes
+from tests.support.grids import shapes
 
 A, B, C, D = (0, 0), (10, 0), (10, 10), (0, 10)
 

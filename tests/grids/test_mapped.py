@@ -11,33 +11,23 @@ import pytest
 
 from gridlink import Grid
 from gridlink.errors import ConfigError
-from gridlink.grids import files, mapped
+from gridlink.grids import files
 from gridlink.plan import codec
-from tests.grids import shapes
-from tests.grids.gridfiles import axes, write
-
-
-@pytest.fixture
-def path(tmp_path, monkeypatch):
-    (tmp_path / "run.json").touch()
-    monkeypatch.setenv("GRIDLINK_RUN", str(tmp_path))
-    monkeypatch.setattr(mapped, "LARGE", 0)
-    monkeypatch.setattr(mapped, "SETTLED", 0.05)
-    monkeypatch.setattr(files, "read_grid", Mock(wraps=files.read_grid))
-    shapes.save(shapes.with_land(shapes.rotated(80)), tmp_path / "grid.nc")
-    return tmp_path / "grid.nc"
+from tests.support.grids import shapes
+from tests.support.grids.gridfiles import axes, write
+from tests.support.grids.mapped import path  # noqa: F401
 
 
 def content(grid, index=None):
     return grid.digest, bytes(codec.encode(grid.cells(index))), bytes(grid.packed_mask())
 
 
-def copy_of(path):
+def copy_of(path):  # noqa: F811
     (found,) = (each for each in (path.parent / "grids").iterdir() if not each.suffix)
     return found
 
 
-def test_it_is_read_once_and_is_the_same_grid(path):
+def test_it_is_read_once_and_is_the_same_grid(path):  # noqa: F811
     grids = [Grid.from_file(path), Grid.from_file(path)]
     assert files.read_grid.call_count == 1
     for grid in [*grids, pickle.loads(pickle.dumps(grids[0]))]:
@@ -45,7 +35,7 @@ def test_it_is_read_once_and_is_the_same_grid(path):
             assert content(grid, index) == content(Grid._read(path, {}), index)
 
 
-def test_of_ranks_that_start_together_one_reads(path):
+def test_of_ranks_that_start_together_one_reads(path):  # noqa: F811
     def rank():
         start.wait()
         reads.put((Grid.from_file(path).digest, files.read_grid.call_count))
@@ -61,7 +51,7 @@ def test_of_ranks_that_start_together_one_reads(path):
     assert (len(set(digests)), sum(counts)) == (1, 1)
 
 
-def test_other_options_and_changed_files_are_read_anew(path):
+def test_other_options_and_changed_files_are_read_anew(path):  # noqa: F811
     def check(**options):
         assert content(Grid.from_file(path, **options)) == content(Grid._read(path, options))
 
@@ -75,7 +65,7 @@ def test_other_options_and_changed_files_are_read_anew(path):
         check(mask_file=path.with_name("mask.nc"), mask="wet", mask_keep=1)
 
 
-def test_a_file_that_appears_beside_an_oasis_grid_counts(path):
+def test_a_file_that_appears_beside_an_oasis_grid_counts(path):  # noqa: F811
     lon, lat = np.meshgrid(np.arange(2.0, 60, 4), np.arange(-28.0, 30, 4))
     write(path.with_name("grids.nc"), {"air.lon": ("y x", lon + lat / 9), "air.lat": ("y x", lat)})
     own = 1.01 * Grid.from_file(path.parent, mask=False).area
@@ -85,7 +75,7 @@ def test_a_file_that_appears_beside_an_oasis_grid_counts(path):
 
 @pytest.mark.parametrize("cut", [False, True])
 @pytest.mark.parametrize("at", [0, 7, 12, 300, 50_000, -1])
-def test_a_damaged_copy_is_passed_over_and_made_again(path, at, cut):
+def test_a_damaged_copy_is_passed_over_and_made_again(path, at, cut):  # noqa: F811
     true = content(Grid.from_file(path))
     stored = bytearray(copy_of(path).read_bytes())
     stored[at] ^= 1
@@ -98,7 +88,7 @@ def test_a_damaged_copy_is_passed_over_and_made_again(path, at, cut):
 
 @pytest.mark.parametrize("name", ["lon", "lat", "area"])
 @pytest.mark.parametrize("copied", [copy, deepcopy, lambda grid: pickle.loads(pickle.dumps(grid))])
-def test_no_attribute_shows_a_damaged_copy(path, name, copied):
+def test_no_attribute_shows_a_damaged_copy(path, name, copied):  # noqa: F811
     true = getattr(Grid.from_file(path), name).copy()
     stored = bytearray(copy_of(path).read_bytes())
     stored[50_000::4096] = bytes(len(stored[50_000::4096]))
@@ -109,13 +99,13 @@ def test_no_attribute_shows_a_damaged_copy(path, name, copied):
         assert getattr(each, name).tobytes() == true.tobytes()
 
 
-def test_a_full_disk_costs_only_memory(path, monkeypatch):
+def test_a_full_disk_costs_only_memory(path, monkeypatch):  # noqa: F811
     monkeypatch.setattr(os, "link", Mock(side_effect=OSError))
     assert content(Grid.from_file(path)) == content(Grid._read(path, {}))
     assert [each.suffix for each in (path.parent / "grids").iterdir()] == [".lock"]
 
 
-def test_a_rectilinear_grid_and_a_refused_one_are_as_outside_a_run(path):
+def test_a_rectilinear_grid_and_a_refused_one_are_as_outside_a_run(path):  # noqa: F811
     write(path, axes())
     for _ in range(2):
         assert Grid.from_file(path).is_rectilinear

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import numpy as np
 
 from gridlink import Grid
-from tests.grids.gridfiles import write
-from tests.grids.test_mapped import path  # noqa: F401
+from tests.support.grids.gridfiles import write
+from tests.support.grids.mapped import path  # noqa: F401
 
 
 def test_a_mask_is_read_anew_once_its_name_leads_elsewhere(path, monkeypatch):  # noqa: F811

@@ -1,8 +1,8 @@
 """Of three brokers, the one that holds no step keeps the marks of every synced put."""
 
-from tests.known_issues.verdict import open_bug, promised
 from tests.simulator.scripting import AIR, OCEAN
 from tests.simulator.test_half_slow_disks import play, set_sync
+from tests.support.verdict import open_bug, promised
 
 
 @open_bug("reads31/01")

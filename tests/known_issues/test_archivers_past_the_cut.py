@@ -1,8 +1,8 @@
 """Under `together`, a lagged archiver's last read of a job is at the job's cut."""
 
-from tests.known_issues.verdict import open_bug, promised
-from tests.launch.test_what_counts_as_finished import job, write
-from tests.runs.stories import model
+from tests.support.launch.scripts import job, write
+from tests.support.stories import model
+from tests.support.verdict import open_bug, promised
 
 OCEAN = """
 with join() as link:

@@ -1,10 +1,10 @@
 """A backup that was made while 0.6.0 ran, with the records of one job and the steps of a later."""
 
 from gridlink.launch.rewind import rewind
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs.stories import pair
-from tests.runs.test_backups_of_many_moments import CUTS, restore
-from tests.runs.test_copies_across_jobs import copy_over_many_jobs, read_disks_as_of_0_6_0
+from tests.support.copies.across_jobs import copy_over_many_jobs, read_disks_as_of_0_6_0
+from tests.support.copies.backups import CUTS, restore
+from tests.support.stories import pair
+from tests.support.verdict import open_bug, outcome, promised
 
 
 @open_bug("links43/02")

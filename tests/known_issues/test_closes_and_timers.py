@@ -3,10 +3,10 @@
 from concurrent.futures import wait
 
 from tests.harness import gridlink_command
-from tests.known_issues.verdict import promised
-from tests.runs.mishaps import cut_power
-from tests.runs.stories import Pending, exchange, put, table
-from tests.runs.test_closes_before_a_power_cut import TEXT, begin_supervised_job
+from tests.support.mishaps import cut_power
+from tests.support.restart.supervised import TEXT, begin_supervised_job
+from tests.support.stories import Pending, exchange, put, table
+from tests.support.verdict import promised
 
 SOON_LOST = table("timeouts", lost=4)
 

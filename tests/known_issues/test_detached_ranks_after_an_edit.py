@@ -1,10 +1,10 @@
 """A rank that has detached, and that no job starts, need not join again."""
 
 from gridlink import PeerStalled
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs.stories import SOUTH, put, read
-from tests.runs.test_edits import edit
-from tests.runs.test_ranks_that_detach_alone import leave_at_10, logged
+from tests.support.edits.editing import edit
+from tests.support.restart.detaching_ranks import leave_at_10, logged
+from tests.support.stories import SOUTH, put, read
+from tests.support.verdict import open_bug, outcome, promised
 
 
 @open_bug("jobs51/04")

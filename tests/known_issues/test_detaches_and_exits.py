@@ -6,13 +6,13 @@ from itertools import product
 
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
-from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.launch.runs import free_seeds, start_machine
-from tests.launch.test_machines import frozen_while_the_run_ends
-from tests.runs.stories import GRID, check, model, pair, put
-from tests.runs.test_recovering_together import ARCHIVE, TOGETHER
+from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.launch.machines import frozen_while_the_run_ends
+from tests.support.launch.runs import free_seeds, start_machine
+from tests.support.rewind.together import ARCHIVE, TOGETHER
+from tests.support.stories import GRID, check, model, pair, put
+from tests.support.verdict import open_bug, outcome, promised
 
 _CHECKPOINTS_AND_WAITS = """
 import gridlink, pathlib, sys, time

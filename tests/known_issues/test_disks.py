@@ -3,11 +3,11 @@
 import subprocess
 
 import gridlink
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs.mishaps import cut_power, stored
-from tests.runs.stories import exchange, put, values
-from tests.runs.test_digest_comes_first import EVERY_BROKER, begin, mend, restart, spoil  # noqa: F401
-from tests.runs.test_old_disk_beside_a_bad_one import SYNCED, crash, cut_short, recorded_mark, wipe
+from tests.support.disks.damaged_logs import SYNCED, crash, cut_short, recorded_mark, wipe
+from tests.support.mishaps import cut_power, stored
+from tests.support.restart.digests import EVERY_BROKER, begin, mend, restart, spoil  # noqa: F401
+from tests.support.stories import exchange, put, values
+from tests.support.verdict import open_bug, outcome, promised
 
 
 def test_beside_a_stuck_disk_and_a_lost_one_the_last_step_is_compared(begin):  # noqa: F811

@@ -1,7 +1,7 @@
 """A rank that lives on after its close may yet fail, and would then need its steps."""
 
-from tests.known_issues.verdict import open_bug, promised
-from tests.launch.test_what_counts_as_finished import job, with_reader
+from tests.support.launch.scripts import job, with_reader
+from tests.support.verdict import open_bug, promised
 
 
 @open_bug("jobs21/06")

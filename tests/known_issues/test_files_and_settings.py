@@ -3,12 +3,12 @@
 import numpy as np
 
 from gridlink import ConfigError
-from tests.bindings.forced import DAY, run_file
-from tests.bindings.test_dates_and_zeros import with_land
-from tests.bindings.test_forcing_dates import opened
-from tests.bindings.test_forcing_times import uniform
-from tests.bindings.test_stand_in_rejoins import job
-from tests.known_issues.verdict import open_bug, outcome, promised
+from tests.support.arrays.dated import with_land
+from tests.support.stand_in.datasets import uniform
+from tests.support.stand_in.dates import opened
+from tests.support.stand_in.forced import DAY, run_file
+from tests.support.stand_in.jobs import job
+from tests.support.verdict import open_bug, outcome, promised
 
 
 def test_four_of_five_records_that_are_missing_at_an_end_are_a_gap(tmp_path):

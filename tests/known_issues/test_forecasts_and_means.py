@@ -4,12 +4,11 @@ import numpy as np
 import xarray as xr
 
 from gridlink import ConfigError, Grid, UsageError
-from tests.bindings.test_arrays_as_meant import run_of
-from tests.bindings.test_forcing_dates import opened
-from tests.bindings.test_forcing_labels import winds_on_a_turned_grid
-from tests.bindings.test_forcing_times import uniform
-from tests.bindings.test_level_order import DEPTHS, at_depths, started
-from tests.known_issues.verdict import outcome, promised
+from tests.support.arrays.levels import DEPTHS, at_depths, started
+from tests.support.arrays.tiles import run_of
+from tests.support.stand_in.datasets import uniform, winds_on_a_turned_grid
+from tests.support.stand_in.dates import opened
+from tests.support.verdict import outcome, promised
 
 
 def test_files_that_are_missing_at_a_forecasts_spacing_are_a_gap(tmp_path):

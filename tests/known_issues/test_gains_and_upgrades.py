@@ -5,21 +5,21 @@ import pytest
 
 from gridlink import ConfigError, Grid, ReplayMismatch
 from gridlink.launch import local
-from tests.apps import test_stored_archive as archived
 from tests.harness import cli
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs import stored
-from tests.runs import test_choice_of_weights as choice
-from tests.runs import test_edit_after_a_power_cut_of_0_4_0 as power_cut
-from tests.runs import test_gain_before_a_replay as replay
-from tests.runs import test_gain_needs_other_producer_ranks as gain
-from tests.runs import test_replay_across_the_upgrade as upgrade
-from tests.runs import test_weights_of_0_5_0 as rounded
-from tests.runs.stories import NORTH, SOUTH, globe, model, pair, put, read
-from tests.runs.test_edits import edit
-from tests.runs.test_half_planned_by_0_4_0 import unpacked
-from tests.runs.test_redecompose import refused, resume
-from tests.runs.test_what_an_edit_leaves_to_the_past import initial_file
+from tests.support import stored
+from tests.support.edits import gains as gain
+from tests.support.edits import gains_in_a_replay as replay
+from tests.support.edits.editing import edit
+from tests.support.edits.initial_file import initial_file
+from tests.support.edits.redecompose import refused, resume
+from tests.support.stories import NORTH, SOUTH, globe, model, pair, put, read
+from tests.support.upgrade import archive as archived
+from tests.support.upgrade import between_checkpoints as upgrade
+from tests.support.upgrade import choice_of_weights as choice
+from tests.support.upgrade import power_cut
+from tests.support.upgrade import weights_of_0_5_0 as rounded
+from tests.support.upgrade.half_planned import unpacked
+from tests.support.verdict import open_bug, outcome, promised
 
 
 def test_a_half_planned_input_mixes_no_weights_without_a_shared_folder(start_run, monkeypatch):

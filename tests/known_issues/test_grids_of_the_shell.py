@@ -2,8 +2,8 @@
 
 from gridlink.apps.choices import regular_grid
 from tests.harness import cli
-from tests.known_issues.verdict import open_bug, promised
-from tests.runs.test_grids_in_commands import stopped, text_of
+from tests.support.edits.grids_in_commands import stopped, text_of
+from tests.support.verdict import open_bug, promised
 
 
 @open_bug("lab/04")

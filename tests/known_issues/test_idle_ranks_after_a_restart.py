@@ -3,9 +3,9 @@
 import pytest
 
 import gridlink
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs.stories import NORTH, Pending, blames, check, pair, put, read, table
-from tests.runs.test_vouching import OCEAN, crash_apart, ocean
+from tests.support.restart.vouching import OCEAN, crash_apart, ocean
+from tests.support.stories import NORTH, Pending, blames, check, pair, put, read, table
+from tests.support.verdict import open_bug, outcome, promised
 
 
 @pytest.fixture

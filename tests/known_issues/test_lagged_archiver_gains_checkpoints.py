@@ -1,7 +1,7 @@
 """An archiver reads a lagged input past a job's end, so its inputs stop at different times."""
 
-from tests.known_issues.verdict import open_bug, promised
-from tests.launch.test_what_counts_as_finished import job, write
+from tests.support.launch.scripts import job, write
+from tests.support.verdict import open_bug, promised
 
 RUN = """
 run.end = 40

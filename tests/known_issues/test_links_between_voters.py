@@ -3,10 +3,10 @@
 from gridlink import ConfigError
 from gridlink.client import admin
 from gridlink.wire.sockets import SILENCE
-from tests.known_issues.verdict import open_bug, outcome, promised
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import OCEAN, after, play
 from tests.simulator.test_coordinator_detours import SEEDS, cut, leader, long_run
+from tests.support.verdict import open_bug, outcome, promised
 
 
 @open_bug("links43/01")

@@ -2,12 +2,12 @@
 
 from gridlink.cluster.membership import TICK
 from gridlink.wire.sockets import SILENCE
-from tests.cluster.test_seats_and_stops import Cluster
-from tests.known_issues.verdict import open_bug, promised
 from tests.simulator import faults
 from tests.simulator.scripting import OCEAN, after, one_way, play
 from tests.simulator.test_coordinator_detours import SEEDS, leader
 from tests.simulator.test_spares import _machines_have_shares, stand_by  # noqa: F401
+from tests.support.etcd.coordinator import Cluster
+from tests.support.verdict import open_bug, promised
 
 
 @open_bug("links41/04")

@@ -1,10 +1,10 @@
 """A get with a long timeout cannot be told from one that will wait for good."""
 
-from tests.known_issues.verdict import open_bug, promised
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import INPUT, component
 from tests.simulator.test_polls_meet_errors import polls
 from tests.simulator.test_polls_with_a_way_out import play_hub
+from tests.support.verdict import open_bug, promised
 
 
 @open_bug("guards21/01")

@@ -1,10 +1,10 @@
 """A broker whose own work keeps it from its heartbeats."""
 
 from gridlink.broker.health import long_turns
-from tests.known_issues.verdict import open_bug, promised
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, one_way, play
+from tests.support.verdict import open_bug, promised
 
 
 @open_bug("K35")

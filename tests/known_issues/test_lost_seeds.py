@@ -3,8 +3,8 @@
 import shutil
 
 from gridlink import GridlinkError
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.launch.test_identity_apart import Job, stopped
+from tests.support.launch.jobs_apart import Job, stopped
+from tests.support.verdict import open_bug, outcome, promised
 
 
 @open_bug("failures/07")

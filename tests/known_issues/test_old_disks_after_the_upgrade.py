@@ -1,9 +1,9 @@
 """Machines share no folder, and a guest ran under 0.6.0, whose lives noted no start or reads."""
 
-from tests.apps.test_archive_that_nobody_goes_on_with import days
-from tests.known_issues.verdict import open_bug, promised
-from tests.launch.test_archives_of_0_6_0_apart import guest_of_a_job, two_jobs_of_0_6_0
-from tests.launch.test_archives_of_machines_apart import restore
+from tests.support.archive.apart import restore
+from tests.support.archive.guests import days
+from tests.support.upgrade.archives_apart import guest_of_a_job, two_jobs_of_0_6_0
+from tests.support.verdict import open_bug, promised
 
 
 @open_bug("archive43/06")

@@ -1,9 +1,9 @@
 """Checkpoints that do without a rank release the reads that it made after its own last one."""
 
 from gridlink import StepReleased
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs.stories import NORTH, read
-from tests.runs.test_ranks_that_detach_alone import logged, ranks, steps
+from tests.support.restart.detaching_ranks import logged, ranks, steps
+from tests.support.stories import NORTH, read
+from tests.support.verdict import open_bug, outcome, promised
 
 
 @open_bug("cuts31/03")

@@ -1,8 +1,8 @@
 """Nothing holds back a rank that no source reaches, so nothing bounds what it can have read."""
 
-from tests.known_issues.verdict import open_bug, promised
-from tests.runs.mishaps import cut_power
-from tests.runs.stories import INDEX, globe, pair, put
+from tests.support.mishaps import cut_power
+from tests.support.stories import INDEX, globe, pair, put
+from tests.support.verdict import open_bug, promised
 
 
 @open_bug("record4/04")

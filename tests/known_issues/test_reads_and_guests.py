@@ -10,9 +10,9 @@ import psutil
 
 import gridlink
 from tests.harness import PATIENCE, wait_until
-from tests.known_issues.verdict import open_bug, promised
-from tests.runs.stories import GRID, INDEX, Pending, exchange, model, pair, put, read
-from tests.runs.test_calls_that_are_broken_off import after_the_read_is_noted, striking
+from tests.support.interrupts import after_the_read_is_noted, striking
+from tests.support.stories import GRID, INDEX, Pending, exchange, model, pair, put, read
+from tests.support.verdict import open_bug, promised
 
 OCEAN = {"ocean": {"from": "ocean.out"}}
 

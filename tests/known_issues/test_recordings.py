@@ -10,19 +10,19 @@ import pytest
 
 import gridlink
 from gridlink.wire.folder import RunFolder
-from tests.apps.adoption import asked, refused_rewind
-from tests.apps.ocean import DAY
-from tests.apps.test_archive import start_archiver
-from tests.apps.test_archive_drafts_of_other_histories import even_job
-from tests.apps.test_archive_histories import NO_LAND, means, put_daily
-from tests.apps.test_what_an_edit_inherits import TWO_RANKS
 from tests.harness import results, wait_until
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs import stored
-from tests.runs.stories import GRID, pair, put, read
-from tests.runs.test_copy_on_another_file_system import recorded_job
-from tests.runs.test_identity import copy, stopped
-from tests.runs.test_recording_is_faithful import tape
+from tests.support import stored
+from tests.support.archive.adoption import asked, refused_rewind
+from tests.support.archive.archiver import start_archiver
+from tests.support.archive.edits import TWO_RANKS
+from tests.support.archive.histories import NO_LAND, means, put_daily
+from tests.support.archive.ocean import DAY
+from tests.support.archive.restored_jobs import even_job
+from tests.support.copies.folders import copy, stopped
+from tests.support.copies.recorded import recorded_job
+from tests.support.recordings.tape import tape
+from tests.support.stories import GRID, pair, put, read
+from tests.support.verdict import open_bug, outcome, promised
 
 __all__ = ["tape"]
 

@@ -3,9 +3,9 @@
 import pytest
 
 from gridlink import ConfigError
-from tests.known_issues.verdict import outcome, promised
-from tests.runs.test_earlier_fields_under_later_settings import OVERLAPPING, by, job
-from tests.runs.test_redecompose import resume
+from tests.support.edits.earlier_fields import OVERLAPPING, by, job
+from tests.support.edits.redecompose import resume
+from tests.support.verdict import outcome, promised
 
 
 def test_a_method_that_was_refused_from_the_start_can_be_corrected(story):

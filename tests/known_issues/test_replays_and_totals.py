@@ -4,10 +4,10 @@ import shlex
 
 import numpy as np
 
-from tests.known_issues.verdict import open_bug, promised
-from tests.oasis.conftest import new_job, puppet
-from tests.oasis.jobs import entry
-from tests.runs.test_recording_is_faithful import tape
+from tests.support.oasis.jobs import entry
+from tests.support.oasis.puppet import new_job, puppet
+from tests.support.recordings.tape import tape
+from tests.support.verdict import open_bug, promised
 
 __all__ = ["new_job", "puppet", "tape"]
 

@@ -1,10 +1,10 @@
 """A machine whose link is so full that its heartbeats are lost again and again."""
 
-from tests.known_issues.verdict import open_bug, promised
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import HOME
 from tests.simulator.test_headway import play
+from tests.support.verdict import open_bug, promised
 
 
 @open_bug("a-shard-keeps-returning-to-a-saturated-link")

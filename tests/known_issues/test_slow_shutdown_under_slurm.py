@@ -1,10 +1,10 @@
 """A first node whose slurmd outlives the job's processes as it shuts down."""
 
-from tests.known_issues.verdict import open_bug, promised
-from tests.launch.test_slurm import submit  # noqa: F401
-from tests.launch.test_slurm_first_node import VERDICT, terminate, was_requeued
-from tests.launch.test_slurm_losses import at_step_6, lose  # noqa: F401
-from tests.launch.test_slurm_spares import AT_STEP_6
+from tests.support.slurm.cluster import submit  # noqa: F401
+from tests.support.slurm.first_node import VERDICT, terminate, was_requeued
+from tests.support.slurm.losses import at_step_6, lose  # noqa: F401
+from tests.support.slurm.spares import AT_STEP_6
+from tests.support.verdict import open_bug, promised
 
 
 @open_bug("record3/04")

@@ -1,9 +1,8 @@
 from gridlink import GridlinkError
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs.stories import check, pair
-from tests.runs.test_files_of_an_edit import halves
-from tests.runs.test_redecompose import resume
-from tests.runs.test_what_an_edit_leaves_alone import readers_after_a_rewind
+from tests.support.edits.after_a_rewind import readers_after_a_rewind
+from tests.support.edits.redecompose import halves, resume
+from tests.support.stories import check, pair
+from tests.support.verdict import open_bug, outcome, promised
 
 
 @open_bug("experiments/21")

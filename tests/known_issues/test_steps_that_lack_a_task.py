@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.known_issues.verdict import open_bug, promised
-from tests.launch.runs import MODEL, STEPS, coupled
-from tests.launch.test_failed_launches import lacking_task_4
-from tests.launch.test_slurm import submit  # noqa: F401
-from tests.launch.test_slurm_losses import output
+from tests.support.launch.runs import MODEL, STEPS, coupled
+from tests.support.slurm.cluster import submit  # noqa: F401
+from tests.support.slurm.failed_launches import lacking_task_4
+from tests.support.slurm.losses import output
+from tests.support.verdict import open_bug, promised
 
 OCEAN = f"{MODEL} ocean {STEPS}"
 

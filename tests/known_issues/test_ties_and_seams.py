@@ -4,9 +4,9 @@ from math import acos, cos, radians, sin
 
 import numpy as np
 
-from tests.known_issues.verdict import open_bug, promised
-from tests.oasis.jobs import Boxes
-from tests.oasis.test_weights_of_odd_grids import GLOBE, reduced, regrid, smooth
+from tests.support.oasis.jobs import Boxes
+from tests.support.oasis.weights import GLOBE, reduced, regrid, smooth
+from tests.support.verdict import open_bug, promised
 
 __all__ = ["regrid"]
 

@@ -4,11 +4,11 @@ import socket
 
 from gridlink.wire.certificate import derive
 from gridlink.wire.tls import Tls
-from tests.bindings.compiling import need
 from tests.harness import wait_until
-from tests.known_issues.verdict import open_bug, promised
-from tests.runs.stories import pair
-from tests.runs.strangers import listeners
+from tests.support.compiling import need
+from tests.support.stories import pair
+from tests.support.strangers import listeners
+from tests.support.verdict import open_bug, promised
 
 CALLS = 10_000
 """One in 256 is believed, so that none of these is has a chance of 1e-17."""

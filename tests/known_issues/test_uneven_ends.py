@@ -1,9 +1,9 @@
 """A model's ranks end their job at different steps, and one of them is dead just then."""
 
-from tests.apps.test_archive_histories import HALVES, NO_LAND, put_daily
-from tests.apps.test_archive_uneven_ends import UNEVEN, begin_job, days_after_an_even_job
 from tests.harness import wait_until
-from tests.known_issues.verdict import outcome, promised
+from tests.support.archive.histories import HALVES, NO_LAND, put_daily
+from tests.support.archive.uneven_ends import UNEVEN, begin_job, days_after_an_even_job
+from tests.support.verdict import outcome, promised
 
 
 def test_an_archiver_keeps_the_days_of_a_rank_that_was_dead_as_it_ended(start_run):

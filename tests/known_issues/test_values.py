@@ -5,13 +5,13 @@ import xarray
 
 from gridlink import Grid, GridlinkError, UsageError
 from gridlink.config.spec import FieldSpec
-from tests.bindings.forced import DAY, run_file
-from tests.bindings.netcdf_files import dataset, grid_of
-from tests.bindings.test_arrays_as_meant import run_of
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.plan.exchange import couple
-from tests.plan.test_single_precision import KINDS, read
-from tests.runs.test_values_of_methods import reduced_corners
+from tests.support.arrays.tiles import run_of
+from tests.support.netcdf_files import dataset, grid_of
+from tests.support.plan.exchange import couple
+from tests.support.plan.single_precision import KINDS, read
+from tests.support.stand_in.forced import DAY, run_file
+from tests.support.values.grids import reduced_corners
+from tests.support.verdict import open_bug, outcome, promised
 
 GRID = grid_of(4)
 

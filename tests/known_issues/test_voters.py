@@ -5,14 +5,14 @@ from gridlink.client import admin
 from gridlink.cluster.store.embedded_etcd.hearsay import PATIENCE
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.seating import Attendee, Seating
-from tests.cluster.test_seating import OURS, STRANGER, seed, told
-from tests.cluster.test_seats_and_stops import Cluster
 from tests.harness import gridlink_command, wait_until
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.launch.runs import free_seeds
-from tests.launch.test_lost_quorum import _STAYS_A_LEARNER, seeded  # noqa: F401
-from tests.launch.test_seats_change_hands import outvoted, restart_of, restored
-from tests.launch.test_voters import voters
+from tests.support.etcd.coordinator import Cluster
+from tests.support.etcd.seating import OURS, STRANGER, seed, told
+from tests.support.etcd.seats import outvoted, restart_of, restored
+from tests.support.etcd.seeded import _STAYS_A_LEARNER, seeded  # noqa: F401
+from tests.support.etcd.voters import voters
+from tests.support.launch.runs import free_seeds
+from tests.support.verdict import open_bug, outcome, promised
 
 
 @open_bug("voters/20")

@@ -1,10 +1,10 @@
 from gridlink import GridlinkError
 from gridlink.launch.rewind import rewind
 from tests.harness import wait_until
-from tests.known_issues.verdict import open_bug, outcome, promised
-from tests.runs import test_backups_of_many_moments as backups
-from tests.runs import test_copies_across_jobs as across
-from tests.runs.stories import exchange, pair
+from tests.support.copies import across_jobs as across
+from tests.support.copies import backups
+from tests.support.stories import exchange, pair
+from tests.support.verdict import open_bug, outcome, promised
 
 
 @open_bug("edits21/04")

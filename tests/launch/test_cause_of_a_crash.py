@@ -4,8 +4,8 @@ import pytest
 
 from gridlink.client import admin
 from gridlink.errors import GridlinkError
-from tests.launch.test_run import supervise
-from tests.runs.stories import GRID, pair, put
+from tests.support.launch.supervising import supervise
+from tests.support.stories import GRID, pair, put
 
 RUN = """
 [components.ocean]

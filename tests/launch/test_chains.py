@@ -6,9 +6,9 @@ import pytest
 
 from gridlink.launch.crash_report import RunFailed
 from gridlink.launch.supervision.chain import require_progress
-from tests.almanac import CALENDARS, DAY, STARTS, Almanac
 from tests.harness import cli, wait_until
-from tests.launch.calendar_run import (
+from tests.support.almanac import CALENDARS, DAY, STARTS, Almanac
+from tests.support.launch.calendar_run import (
     archive,
     assert_same_bits,
     ends_with,
@@ -16,7 +16,7 @@ from tests.launch.calendar_run import (
     restart_files,
     run_file,
 )
-from tests.launch.runs import coupled, free_seeds, start_machine
+from tests.support.launch.runs import coupled, free_seeds, start_machine
 
 
 @pytest.mark.parametrize(

@@ -7,48 +7,11 @@ import pytest
 from gridlink.launch.slurm.losses import Losses, Move
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo, scheduler_job
-from tests.launch.test_slurm import submit  # noqa: F401
-from tests.launch.test_slurm_losses import FINISH, lose, output
-from tests.launch.test_slurm_signals import HELD, TERMINATE
-from tests.launch.test_what_counts_as_finished import (
-    EVERY_READ,
-    OCEAN,
-    job,
-    notes,
-    with_reader,
-    write,
-)
-
-# ruff: noqa: F811
-
-CLOSING_IN_FINALLY = """
-def main():
-    link = join()
-    try:
-        for t in range(link.next_time("ocean"), 200, 10):
-            if t == {} and once("failed"):
-                {}
-            note(link.get("ocean", t).time)
-    finally:
-        link.close()
-"""
-
-
-def reading(start_run, air, keys, command="python air.py", top=""):
-    text = f"""
-        run.end = 200
-        {top}
-        [components.ocean]
-        ranks = 1
-        command = "python ocean.py"
-        outputs.out = {{ every = 10, fields = ["x"] }}
-        [components.air]
-        ranks = 1
-        command = "{command}"
-        {keys}
-    """
-    write(run := start_run(text, up=False), ocean=OCEAN, air=air)
-    return run
+from tests.support.launch.closing import CLOSING_IN_FINALLY, reading
+from tests.support.launch.scripts import EVERY_READ, job, notes, with_reader
+from tests.support.slurm.cluster import submit  # noqa: F401
+from tests.support.slurm.held import HELD, TERMINATE
+from tests.support.slurm.losses import FINISH, lose, output
 
 
 def test_a_crash_detaches_nothing_however_long_it_takes(start_run):
@@ -135,7 +98,7 @@ def test_an_input_that_has_ended_hides_no_death_among_the_reads_of_another(start
 
 
 @pytest.mark.parametrize("handler", ["sys.exit(0)", "once('told')"])
-def test_a_slow_shutdown_of_its_node_detaches_no_reader(start_run, submit, handler):
+def test_a_slow_shutdown_of_its_node_detaches_no_reader(start_run, submit, handler):  # noqa: F811
     air = f"""
         signal.signal(signal.SIGTERM, lambda *_: {handler})
         with join() as link:

@@ -2,16 +2,15 @@
 
 import re
 import shlex
-from pathlib import Path
 
 import pytest
 
-from tests.harness import results, wait_until
-from tests.launch.runs import free_seeds, reads, start_machine
-from tests.launch.test_run import supervise
-from tests.runs.stories import cause
+from tests.harness import REPOSITORY, results, wait_until
+from tests.support.launch.runs import free_seeds, reads, start_machine
+from tests.support.launch.supervising import supervise
+from tests.support.stories import cause
 
-MODEL = f"python {shlex.quote(str(Path(__file__).with_name('closing_model.py')))}"
+MODEL = f"python {shlex.quote(str(REPOSITORY / 'tests/support/launch/closing_model.py'))}"
 STEPS = 24
 AFTERMATH = re.compile("ocean 0 begins at [1-9]|RunFailed")
 EVERY_STEP = list(range(STEPS))

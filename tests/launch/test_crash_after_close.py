@@ -8,7 +8,7 @@ import pytest
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.harness import wait_until
-from tests.launch.runs import EVERY_STEP, STEPS, coupled, free_seeds, reads, start_machine
+from tests.support.launch.runs import EVERY_STEP, STEPS, coupled, free_seeds, reads, start_machine
 
 
 @pytest.mark.parametrize("component", ["viewer", "ocean"])

@@ -1,7 +1,7 @@
 """A reader that has detached itself and closed must still end well."""
 
 from tests.harness import gridlink_command
-from tests.runs.stories import pair
+from tests.support.stories import pair
 
 _MODEL = """
 import gridlink, pathlib, sys

@@ -4,10 +4,10 @@ import re
 import sys
 from pathlib import Path
 
-from tests.bindings.compiling import need
 from tests.harness import cli
-from tests.launch.runs import coupled
-from tests.launch.test_slurm import CLUSTER, submit  # noqa: F401
+from tests.support.compiling import need
+from tests.support.launch.runs import coupled
+from tests.support.slurm.cluster import CLUSTER, submit  # noqa: F401
 
 
 def examine(run, before="", options=""):

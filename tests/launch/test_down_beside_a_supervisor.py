@@ -9,9 +9,9 @@ from gridlink.launch import local
 from gridlink.launch.launcher import LocalLauncher
 from gridlink.launch.supervisor import AT_CUT
 from gridlink.launch.supervisor import run as run_job
-from tests.launch.runs import STEPS
-from tests.launch.test_run import supervise
-from tests.launch.test_run_needs_evidence import LAGGING, only_the_viewer_is_left
+from tests.support.launch.lagging import LAGGING, only_the_viewer_is_left
+from tests.support.launch.runs import STEPS
+from tests.support.launch.supervising import supervise
 
 HASTY, PATIENT = (LAGGING.replace('"8s"', lost) for lost in ('"5s"', '"600s"'))
 

@@ -11,8 +11,8 @@ import gridlink
 from gridlink.client import admin
 from gridlink.launch import local
 from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
-from tests.launch.test_identity_apart import Job, start
-from tests.runs.stories import GRID, pair, put, read
+from tests.support.launch.jobs_apart import Job, start
+from tests.support.stories import GRID, pair, put, read
 
 _TRICKLING = """
 import os, time

@@ -5,8 +5,8 @@ import pytest
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.harness import cli, results, wait_until
-from tests.launch.runs import EVERY_STEP, coupled, reads
-from tests.launch.test_machines import slow_to_restart, start_machines
+from tests.support.launch.machines import slow_to_restart, start_machines
+from tests.support.launch.runs import EVERY_STEP, coupled, reads
 
 
 @pytest.fixture

@@ -14,11 +14,11 @@ from gridlink.launch.launcher import LocalLauncher
 from gridlink.launch.strays import is_alive
 from gridlink.launch.supervision import chain
 from gridlink.wire.folder import RunFolder
-from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, wait_until
-from tests.launch.runs import free_seeds, start_machine
-from tests.launch.test_what_counts_as_finished import OCEAN, write
-from tests.runs.stories import model
+from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.launch.runs import free_seeds, start_machine
+from tests.support.launch.scripts import OCEAN, write
+from tests.support.stories import model
 
 
 @pytest.fixture

@@ -9,7 +9,7 @@ import pytest
 
 from gridlink.client.net.discovery import RunLocator
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
-from tests.launch.runs import coupled
+from tests.support.launch.runs import coupled
 
 JOIN = """
 import gridlink, socket

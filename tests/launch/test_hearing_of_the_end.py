@@ -10,9 +10,9 @@ import pytest
 from gridlink.client import admin
 from gridlink.launch.supervision.end_watch import EndWatch
 from gridlink.wire.folder import RunFolder
-from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, results, wait_until
-from tests.launch.runs import coupled, free_seeds, start_machine
+from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.launch.runs import coupled, free_seeds, start_machine
 
 _SLOW_START = """
 import atexit, os, signal, sys, time

@@ -6,20 +6,10 @@ from gridlink.client.calls.exit_note import DETACHING, RAISED, UNWINDING, Ending
 from gridlink.config.spec import ComponentSpec
 from gridlink.launch.supervision.hidden_exits import meant_closes
 from tests.harness import cli
-from tests.launch.test_closes_and_crashes import CLOSING_IN_FINALLY, reading
-from tests.launch.test_what_counts_as_finished import EVERY_READ, job, notes, with_reader, write
-from tests.runs.stories import model
-
-PIPED, SCRIPT = "python air.py | cat", "sh air.sh"
-KILL = "os.kill(os.getpid(), signal.SIGKILL)"
-READER = """
-link = join()
-for t in range(link.next_time("ocean"), 200, 10):
-    if t == 180 and once("failed"):
-        {}
-    note(link.get("ocean", t).time)
-link.close()
-"""
+from tests.support.launch.closing import CLOSING_IN_FINALLY, reading
+from tests.support.launch.hidden_exits import CHECKPOINTING, KILL, PIPED, READER, SCRIPT, lone_model
+from tests.support.launch.scripts import EVERY_READ, job, notes, with_reader, write
+from tests.support.stories import model
 
 
 def output_of(start_run, air, command, settings="run.end = 200", script=PIPED, **keys):
@@ -174,25 +164,7 @@ def test_no_exit_hastens_a_detach_while_a_sibling_is_failing(sibling):
     assert not meant_closes(endings | {1: sibling}, spec)
 
 
-CHECKPOINTING = """
-{before}
-with join() as link:
-    for t in link.times(10):
-        link.put("out", t, {{"x": [0.0]}})
-        {after}
-        link.checkpoint(t + 10), note(t + 10)
-"""
-
-
 SHORT_OCEAN = 'with join() as link:\n    for t in link.times(10): link.put("out", t, {"x": [0.0]})'
-
-
-def lone_model(start_run, command, before="", after="", **keys):
-    text = model("ocean", puts=True, command=command, checkpoint_every=10, **keys)
-    run = start_run(f"run.end = 40\n{text}", up=False)
-    write(run, ocean=CHECKPOINTING.format(before=before, after=after))
-    (run.path / "ocean.sh").write_text("python ocean.py | cat")
-    return run
 
 
 @pytest.mark.parametrize("command", ["python ocean.py | cat", "sh ocean.sh"])

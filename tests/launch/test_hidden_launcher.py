@@ -4,10 +4,10 @@ import re
 
 import pytest
 
-from tests.bindings.compiling import need
 from tests.harness import gridlink_command
-from tests.launch.runs import EVERY_STEP, MODEL, coupled, reads
-from tests.launch.test_slurm import submit  # noqa: F401
+from tests.support.compiling import need
+from tests.support.launch.runs import EVERY_STEP, MODEL, coupled, reads
+from tests.support.slurm.cluster import submit  # noqa: F401
 
 
 @pytest.fixture

@@ -6,11 +6,11 @@ import pytest
 
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
-from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, wait_until
-from tests.launch.runs import free_seeds, start_machine
-from tests.launch.test_what_counts_as_finished import notes, write
-from tests.runs.stories import pair
+from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.launch.runs import free_seeds, start_machine
+from tests.support.launch.scripts import notes, write
+from tests.support.stories import pair
 
 DIE_AT_THE_STOP = """
 import os, signal, sys

@@ -12,16 +12,17 @@ from gridlink.launch.strays import send
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.messages import GetLackingCuts
 from gridlink.wire.records import Placement
-from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, wait_until
-from tests.launch.runs import free_seeds, start_machine
-from tests.launch.test_identity_apart import Job
-from tests.runs.stories import GRID, exchange, pair, table
-from tests.runs.test_closes_before_a_power_cut import begin_supervised_job, cut_power
+from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.launch.jobs_apart import Job
+from tests.support.launch.runs import free_seeds, start_machine
+from tests.support.mishaps import cut_power
+from tests.support.restart.supervised import begin_supervised_job
+from tests.support.stories import GRID, exchange, pair, table
 
 OCEAN = """
 import gridlink
-from tests.runs.stories import GRID, INDEX
+from tests.support.stories import GRID, INDEX
 with gridlink.join("ocean", grid=GRID) as link:
     for t in range(4):
         link.put("state", t, {"x": INDEX * 1.0})

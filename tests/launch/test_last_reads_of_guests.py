@@ -8,12 +8,12 @@ import pytest
 import gridlink
 from gridlink.client import admin
 from gridlink.launch.supervision.last_reads import LastReads
-from tests.cluster.seeds import etcd_or_skip
 from tests.harness import cli, gridlink_command, wait_until
-from tests.launch.runs import free_seeds, start_machine
-from tests.launch.test_what_counts_as_finished import job, write
-from tests.runs.stories import model
-from tests.runs.test_recovering_together import TOGETHER
+from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.launch.runs import free_seeds, start_machine
+from tests.support.launch.scripts import job, write
+from tests.support.rewind.together import TOGETHER
+from tests.support.stories import model
 
 OCEAN = """
 with join() as link:

@@ -15,8 +15,8 @@ import pytest
 from gridlink.errors import ConfigError
 from gridlink.launch.local import is_alive
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
-from tests.launch.runs import EVERY_STEP, coupled, reads
-from tests.launch.test_run import held_at, supervise
+from tests.support.launch.runs import EVERY_STEP, coupled, reads
+from tests.support.launch.supervising import held_at, supervise
 
 
 def empty(folder):

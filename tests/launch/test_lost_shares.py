@@ -16,11 +16,11 @@ from gridlink.launch.strays import send
 from gridlink.wire.folder import BrokerInfo, RunFolder
 from gridlink.wire.messages import Absence
 from tests import harness
-from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, results, wait_until
-from tests.launch.runs import EVERY_STEP, STEPS, coupled, free_seeds, reads, start_machine
-from tests.launch.test_run_needs_evidence import LAGGING, only_the_viewer_is_left
-from tests.launch.test_voters import voters
+from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.etcd.voters import voters
+from tests.support.launch.lagging import LAGGING, only_the_viewer_is_left
+from tests.support.launch.runs import EVERY_STEP, STEPS, coupled, free_seeds, reads, start_machine
 
 UNPROMOTED_ONCE_TOLD = """
 import os, sys

@@ -1,26 +1,27 @@
 """`gridlink broker`, with a folder and a loopback address for each machine, and real etcd."""
 
 import shutil
-import socket
 import time
-from functools import partial
 
 import msgspec
-import psutil
 import pytest
 
 import gridlink
 from gridlink.client import admin
-from gridlink.cluster.store.embedded_etcd.member import find_etcd
 from gridlink.config.runfile import parse
 from gridlink.errors import ConfigError
-from gridlink.launch.broker_config import BrokerConfig, locate, split_address
+from gridlink.launch.broker_config import BrokerConfig, locate
 from gridlink.launch.broker_setup import settle
 from gridlink.wire.folder import RunFolder, RunManifest
 from tests.harness import PATIENCE, cli, results, wait_until
-from tests.launch.runs import (
+from tests.support.launch.machines import (
+    frozen_while_the_run_ends,
+    slow_to_restart,
+    start_etcd,
+    start_machines,
+)
+from tests.support.launch.runs import (
     EVERY_STEP,
-    MODEL,
     STEPS,
     coupled,
     free_seeds,
@@ -28,16 +29,6 @@ from tests.launch.runs import (
     start_machine,
     token_file,
 )
-
-
-def is_listening(url):
-    with socket.socket() as probe:
-        return probe.connect_ex(split_address(url.removeprefix("http://"))) == 0
-
-
-def start_machines(run, *options, seeds=None):
-    seeds = seeds or free_seeds()
-    return [start_machine(run, seeds, index, f"{index}/4", *options) for index in range(4)]
 
 
 def test_one_command_on_each_machine_runs_the_whole_run_and_ends(start_run):
@@ -86,14 +77,6 @@ def test_the_run_ends_without_a_detached_consumer_that_never_came(start_run):
     assert cli("detach", "viewer", "--dir", run.path / "disk0").returncode == 0
     results(machines)
     assert reads(run, "atmosphere", 1) == EVERY_STEP
-
-
-def start_etcd(run):
-    clients, peers, _ = (f"http://{address}" for address in free_seeds().split(","))
-    etcd = [find_etcd(), "--listen-client-urls", clients, "--advertise-client-urls", clients]
-    run.start([*etcd, "--listen-peer-urls", peers])
-    wait_until(lambda: is_listening(clients) and is_listening(peers))
-    return clients
 
 
 def test_the_users_own_etcd_replaces_the_seeds_members(start_run):
@@ -166,13 +149,6 @@ def test_a_crash_on_one_machine_restarts_the_component_on_all(start_run):
     assert reads(run, "atmosphere", 0) == EVERY_STEP
 
 
-def slow_to_restart(text, component, seconds):
-    """Its rank 1 is. A rank that crashes also takes two seconds to exit."""
-    model = f"{MODEL} {component} {STEPS}"
-    nap = f"[ $GRIDLINK_RANK = 1 -a -e {component}.1.reads ] && sleep {seconds}"
-    return text.replace(model, f"{nap}; {model} || {{ sleep 2; exit 1; }}")
-
-
 def test_the_run_waits_for_a_rank_that_had_closed_before_its_component_restarted(start_run):
     run = start_run(slow_to_restart(coupled(checkpoints=True), "ocean", 8), up=False)
     (run.path / f"crash-ocean-0-{STEPS - 1}").touch()
@@ -211,34 +187,6 @@ def test_a_spare_takes_over_a_lost_machine_and_its_component_restarts(start_run)
     assert "atmosphere 1 begins at 4" in outputs[3]
     assert reads(run, "ocean", 0) == EVERY_STEP
     assert reads(run, "atmosphere", 1) == [*range(6), *EVERY_STEP[4:]]
-
-
-_NO_NEWS_OF_THE_END = """
-import sys, time
-
-if "--share" in sys.orig_argv:
-    from gridlink.client import admin
-    admin.await_end = lambda *_: time.sleep(1000)
-"""
-
-
-def frozen_while_the_run_ends(start_run, tmp_path, late):
-    text = coupled(ranks=1).replace('lost = "60s"', 'lost = "10s"')
-    run, seeds = start_run(text, up=False), free_seeds()
-    (hold := run.path / "hold-ocean-6").touch()
-    (tmp_path / "sitecustomize.py").write_text(_NO_NEWS_OF_THE_END)
-    run.start = partial(run.start, env={"PYTHONPATH": str(tmp_path)})
-    shares = ["1/4", "3/4", "0/4", "2/4"]  # The last two have no ranks.
-    machines = [start_machine(run, seeds, index, share) for index, share in enumerate(shares)]
-    wait_until((run.path / "ocean.0.held").exists)
-    card = wait_until(lambda: RunFolder(run.path / f"disk{late}").card(f"m{late}"))
-    wait_until(lambda: f"m{late}" in cli("status", "--json", "--dir", run.path / "disk0").stdout)
-    broker, straggler = psutil.Process(card.pid), machines.pop(late)
-    broker.suspend()
-    hold.unlink()
-    results(machines)
-    broker.kill()  # Whatever the others sent it last is lost, as it is behind a cut.
-    return run, straggler
 
 
 @pytest.mark.parametrize("late", [2, 3], ids=["seed", "other"])

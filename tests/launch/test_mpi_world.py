@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.bindings.compiling import config, need
 from tests.harness import gridlink_command
-from tests.launch.test_slurm import submit  # noqa: F401
+from tests.support.compiling import config, need
+from tests.support.slurm.cluster import submit  # noqa: F401
 
 RUN = """
 [components.ocean]

@@ -4,11 +4,11 @@ import pytest
 
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
-from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, gridlink_command, wait_until
-from tests.launch.runs import HOSTS, token_file
-from tests.launch.test_lost_quorum import Seeded
-from tests.runs.stories import exchange, pair
+from tests.support.etcd.seeded import Seeded
+from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.launch.runs import HOSTS, token_file
+from tests.support.stories import exchange, pair
 
 
 @pytest.fixture

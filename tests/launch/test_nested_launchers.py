@@ -4,7 +4,7 @@ import pytest
 
 from gridlink.client.net.discovery import RANK_VARIABLES, find_rank
 from gridlink.launch.launcher import LocalLauncher
-from tests.launch.runs import MODEL, coupled
+from tests.support.launch.runs import MODEL, coupled
 
 POLICY = "OMPI_MCA_hwloc_base_binding_policy"
 

@@ -1,6 +1,6 @@
 """A rank that its launcher has lost may die only after the next life has begun."""
 
-from tests.launch.test_run import supervise
+from tests.support.launch.supervising import supervise
 
 TEXT = """
 [components.ocean]

@@ -16,16 +16,10 @@ from gridlink.launch import supervisor
 from gridlink.launch.crash_report import MachineLost
 from gridlink.launch.launcher import LocalLauncher
 from tests.harness import PATIENCE, gridlink_command, wait_until
-from tests.launch.test_what_counts_as_finished import OCEAN, job, write
-from tests.runs.stories import model, pair
-from tests.runs.test_file_system_errors import _FAILS
-
-SLOW_TO_LEAVE = """
-    trap 'sleep 4; touch $OMPI_COMM_WORLD_RANK.handled; exit' TERM
-    touch $OMPI_COMM_WORLD_RANK.ready
-    while :; do sleep 0.1; done
-"""
-UNDER_MPIRUN = model("a", 2, command="mpirun --allow-run-as-root --oversubscribe -n 2 sh rank")
+from tests.support.disks.errors import _FAILS
+from tests.support.launch.scripts import OCEAN, job, write
+from tests.support.launch.slow_exits import SLOW_TO_LEAVE, UNDER_MPIRUN
+from tests.support.stories import model, pair
 
 
 @pytest.fixture

@@ -7,9 +7,9 @@ import pytest
 
 from gridlink.client import admin
 from tests.harness import PATIENCE
-from tests.launch.runs import coupled
-from tests.launch.test_slurm import submit  # noqa: F401
-from tests.runs.stories import GRID, Pending, check, exchange, pair, put, read
+from tests.support.launch.runs import coupled
+from tests.support.slurm.cluster import submit  # noqa: F401
+from tests.support.stories import GRID, Pending, check, exchange, pair, put, read
 
 
 @pytest.mark.parametrize("variable", ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "FLUX_JOB_ID"])

@@ -7,8 +7,8 @@ import psutil
 
 from gridlink.launch.strays import is_alive
 from tests.harness import wait_until
-from tests.launch.runs import MODEL
-from tests.launch.test_run import supervise
+from tests.support.launch.runs import MODEL
+from tests.support.launch.supervising import supervise
 
 
 def test_a_child_in_its_own_group_ends_with_a_shell_that_is_killed(start_run):

@@ -8,10 +8,10 @@ import pytest
 from gridlink.client import admin
 from gridlink.launch.local import is_alive
 from gridlink.wire.folder import RunFolder
-from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, cli, wait_until
-from tests.launch.runs import EVERY_STEP, free_seeds, reads, start_machine
-from tests.launch.test_run_needs_evidence import LAGGING, only_the_viewer_is_left
+from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.launch.lagging import LAGGING, only_the_viewer_is_left
+from tests.support.launch.runs import EVERY_STEP, free_seeds, reads, start_machine
 
 _LATE = """
 import sys, time

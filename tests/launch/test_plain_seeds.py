@@ -1,7 +1,7 @@
 """Seeds that run no ranks, beside machines that do."""
 
 from tests.harness import cli, gridlink_command, results
-from tests.launch.runs import (
+from tests.support.launch.runs import (
     EVERY_STEP,
     HOSTS,
     coupled,

@@ -13,11 +13,11 @@ from gridlink.client.net import discovery
 from gridlink.launch.broker_config import BrokerConfig
 from gridlink.launch.broker_setup import settle
 from gridlink.wire.folder import RunFolder
-from tests.cluster.seeds import etcd_or_skip
 from tests.harness import PATIENCE, wait_until
-from tests.launch.runs import HOSTS, token_file
-from tests.launch.test_lost_quorum import Seeded
-from tests.runs.stories import GRID, Pending, exchange, pair, put, read
+from tests.support.etcd.seeded import Seeded
+from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.launch.runs import HOSTS, token_file
+from tests.support.stories import GRID, Pending, exchange, pair, put, read
 
 ON_HOST = """
 import runpy, socket, sys

@@ -4,9 +4,9 @@ import pytest
 
 import gridlink
 from tests.harness import wait_until
-from tests.launch.test_hidden_exits import KILL, PIPED, READER, SCRIPT
-from tests.launch.test_what_counts_as_finished import EVERY_READ, job, notes, with_reader, write
-from tests.runs.test_disks import fill, small_disk  # noqa: F401
+from tests.support.disks.small import fill, small_disk  # noqa: F401
+from tests.support.launch.hidden_exits import KILL, PIPED, READER, SCRIPT
+from tests.support.launch.scripts import EVERY_READ, job, notes, with_reader, write
 
 READS = READER.format("pass")
 FILL = """

@@ -4,8 +4,8 @@ import pytest
 
 import gridlink
 from tests.harness import gridlink_command, results, wait_until
-from tests.launch.runs import EVERY_STEP, MODEL, coupled, free_seeds, reads, start_machine
-from tests.runs.stories import GRID
+from tests.support.launch.runs import EVERY_STEP, MODEL, coupled, free_seeds, reads, start_machine
+from tests.support.stories import GRID
 
 
 def test_a_rank_that_takes_longer_than_lost_to_restart_is_waited_for(start_run):

@@ -6,21 +6,9 @@ import pytest
 from gridlink.launch import locks
 from gridlink.launch.commands import has_launcher
 from gridlink.launch.local import is_alive
-from tests.harness import cli, gridlink_command, wait_until
-from tests.launch.runs import EVERY_STEP, coupled, reads
-
-
-def supervise(run, *options):
-    return run.start(gridlink_command("run", run.file, "--dir", run.dir, *options))
-
-
-def held_at(run, step):
-    """The supervisor, once both ocean ranks wait before this step."""
-    (run.path / f"hold-ocean-{step}").touch()
-    supervisor = supervise(run)
-    wait_until(lambda: len(list(run.path.glob("ocean.*.held"))) == 2 or not supervisor.alive)
-    assert supervisor.alive
-    return supervisor
+from tests.harness import cli, wait_until
+from tests.support.launch.runs import EVERY_STEP, coupled, reads
+from tests.support.launch.supervising import held_at, supervise
 
 
 def test_a_crashed_pure_consumer_restarts_alone_and_the_run_finishes(start_run):

@@ -12,21 +12,18 @@ from gridlink.client import admin
 from gridlink.launch.local import is_alive
 from gridlink.wire.folder import RunFolder
 from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
-from tests.launch.runs import EVERY_STEP, MODEL, STEPS, coupled, free_seeds, reads, start_machine
-from tests.launch.test_run import held_at, supervise
-from tests.visible_writes import VISIBLE_WRITES
+from tests.support.launch.lagging import LAGGING, only_the_viewer_is_left
+from tests.support.launch.runs import (
+    EVERY_STEP,
+    STEPS,
+    coupled,
+    free_seeds,
+    reads,
+    start_machine,
+)
+from tests.support.launch.supervising import held_at, supervise
+from tests.support.visible_writes import VISIBLE_WRITES
 
-LAGGING = f"""
-timeouts.lost = "8s"
-[components.ocean]
-ranks = 3
-command = "{MODEL} ocean {STEPS} && touch ocean.$GRIDLINK_RANK.done"
-outputs.state = {{ every = 1, fields = ["x"] }}
-[components.viewer]
-ranks = 1
-command = "{MODEL} viewer {STEPS}"
-inputs.sea = {{ from = "ocean.state", max_behind = {STEPS} }}
-"""
 FAILS_TO_WRITE = """
 import errno, os
 
@@ -37,10 +34,6 @@ def pwritev(*arguments, real=os.pwritev):
 
 os.pwritev = pwritev
 """
-
-
-def only_the_viewer_is_left(run):
-    wait_until(lambda: len([*run.path.glob("*.done"), *run.path.glob("*.held")]) == 4)
 
 
 def test_a_component_that_swallows_an_outside_stop_has_not_finished(start_run):

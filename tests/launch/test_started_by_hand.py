@@ -10,8 +10,8 @@ from gridlink.client import admin
 from gridlink.launch.supervision.unlaunched import Unlaunched
 from gridlink.wire.folder import RunFolder
 from tests.harness import wait_until
-from tests.launch.test_what_counts_as_finished import job, write
-from tests.runs.stories import model, pair
+from tests.support.launch.scripts import job, write
+from tests.support.stories import model, pair
 
 OCEAN = """
 with join() as link:

@@ -13,8 +13,8 @@ from gridlink.launch.supervision.false_ends import FalseEnds
 from gridlink.launch.tasks import tasks_of
 from gridlink.wire.status import RankStatus, Status
 from tests.harness import gridlink_command
-from tests.launch.test_what_counts_as_finished import job
-from tests.runs.stories import pair, table
+from tests.support.launch.scripts import job
+from tests.support.stories import pair, table
 
 
 @pytest.fixture
@@ -58,7 +58,7 @@ def test_a_life_that_closes_after_it_was_replaced_has_misled_nobody(spec):
 SLOW_TO_CRASH = """
 import os, time
 import gridlink
-from tests.runs.stories import GRID, put, read
+from tests.support.stories import GRID, put, read
 
 link = gridlink.join(os.environ["GRIDLINK_COMPONENT"], grid=GRID)
 if link.component == "ocean":
@@ -103,7 +103,7 @@ def test_if_it_had_detached_itself_every_job_fails_until_it_has_ended_well(start
 STOPS_EARLY = """
 import os
 import gridlink
-from tests.runs.stories import GRID, put, read
+from tests.support.stories import GRID, put, read
 
 with gridlink.join(os.environ["GRIDLINK_COMPONENT"], grid=GRID) as link:
     put(link, *range(0, 500, 10)) if link.component == "ocean" else read(link, 0)

@@ -14,10 +14,8 @@ from gridlink.client.admin import last_status
 from gridlink.launch.supervision.last_reads import LastReads
 from gridlink.wire.folder import RunFolder
 from tests.harness import REPOSITORY, cli, wait_until
-from tests.oasis.jobs import Boxes, eighths, entry, read_file, write_file
-
-GRID = Boxes("g", (0, 360, 4), (-90, 90, 3), land=[5])
-VALUES = eighths(8, 12)
+from tests.support.oasis.jobs import entry, read_file, write_file
+from tests.support.oasis.runs import GRID, VALUES, run_file
 
 
 def is_running(job, component):
@@ -93,7 +91,7 @@ def test_each_machine_starts_a_broker(new_job, monkeypatch):
         one.put("A", 10 * step, values)
         two.get("B", 10 * step)
     command = job.mpirun(one, two, before=lambda rank: f"--host HOST{rank % 3}:2")
-    process = job.start([sys.executable, "-m", "tests.oasis.apart", command])
+    process = job.start([sys.executable, "-m", "tests.support.oasis.apart", command])
     if process.wait() == os.EX_UNAVAILABLE:
         pytest.skip("needs network namespaces")
     process.result()
@@ -102,16 +100,6 @@ def test_each_machine_starts_a_broker(new_job, monkeypatch):
     cards = RunFolder(job.run_folder).cards()
     assert len({card.machine for card in cards}) == len(cards) == 3
     assert not job.brokers()
-
-
-def run_file(job, *models, rest="", options=()):
-    tables = (
-        f"[components.{m.name}]\noasis = true\nranks = {len(m.cells)}\n"
-        f'command = "{job.mpirun(m)}"\n'
-        for m in models
-    )
-    (job.folder / "run.toml").write_text("storage.disposable = true\n" + "".join(tables) + rest)
-    return job.gridlink("run", "run.toml", "--dir", "run", *options)
 
 
 def test_a_crashed_model_is_restarted_while_the_others_wait_and_the_archive_is_whole(new_job):

@@ -5,8 +5,8 @@ import pytest
 from numpy.testing import assert_allclose
 
 from gridlink import ConfigError
-from tests.oasis.jobs import Boxes
-from tests.oasis.test_weights_of_odd_grids import regrid
+from tests.support.oasis.jobs import Boxes
+from tests.support.oasis.weights import regrid
 
 __all__ = ["regrid"]
 

@@ -10,8 +10,8 @@ from gridlink import ConfigError
 from gridlink.oasis import restarts
 from gridlink.oasis.roles import Store
 from tests.harness import wait_until
-from tests.oasis.jobs import entry, read_file, write_file
-from tests.oasis.test_as_a_run import GRID, VALUES, run_file
+from tests.support.oasis.jobs import entry, read_file, write_file
+from tests.support.oasis.runs import GRID, VALUES, run_file
 
 ZEROS = "$NNOREST\nT"
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from tests.oasis.jobs import Boxes, eighths, entry, read_file, write_file, write_map
+from tests.support.oasis.jobs import Boxes, eighths, entry, read_file, write_file, write_map
 
 
 def test_every_kind_of_partition_gets_the_bits_that_were_put(new_job):

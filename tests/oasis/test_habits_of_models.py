@@ -10,7 +10,7 @@ from numpy.testing import assert_array_equal
 
 from gridlink import ConfigError
 from gridlink.oasis.namcouple import parse
-from tests.oasis.jobs import Boxes, entry, namcouple, read_file, write_file, write_map
+from tests.support.oasis.jobs import Boxes, entry, namcouple, read_file, write_file, write_map
 
 NEAREST = "DISTWGT LR SCALAR LATLON 1 1"
 SIX = np.arange(1.0, 7)

@@ -10,7 +10,7 @@ from gridlink.errors import ConfigError
 from gridlink.oasis import restarts
 from gridlink.oasis.roles import Store
 from tests.harness import cli
-from tests.oasis.jobs import entry, read_file, write_file
+from tests.support.oasis.jobs import entry, read_file, write_file
 
 OLD, NEW = -1.0, 10.0
 

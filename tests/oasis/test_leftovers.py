@@ -10,7 +10,7 @@ import pytest
 from gridlink.oasis import restarts
 from gridlink.oasis.roles import Store
 from tests.harness import wait_until
-from tests.oasis.jobs import entry, read_file, write_file
+from tests.support.oasis.jobs import entry, read_file, write_file
 
 
 def lives(process):

@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 from gridlink import ConfigError
 from gridlink.oasis.namcouple import parse
 from tests.harness import cli
-from tests.oasis.jobs import entry, namcouple
+from tests.support.oasis.jobs import entry, namcouple
 
 OLD_STYLE = """
 # A comment

@@ -9,7 +9,7 @@ from numpy.testing import assert_array_equal
 
 from gridlink.oasis import restarts
 from gridlink.oasis.roles import Store
-from tests.oasis.jobs import eighths, entry, read_file, write_file, write_map
+from tests.support.oasis.jobs import eighths, entry, read_file, write_file, write_map
 
 VALUES = eighths(16, 6)
 REDUCTIONS = {"AVERAGE": np.mean, "ACCUMUL": np.sum, "T_MIN": np.min, "T_MAX": np.max}

@@ -3,8 +3,8 @@
 import shlex
 
 from tests.harness import gridlink_command
-from tests.launch.test_slurm import CLUSTER, submit  # noqa: F401
-from tests.oasis.jobs import entry
+from tests.support.oasis.jobs import entry
+from tests.support.slurm.cluster import CLUSTER, submit  # noqa: F401
 
 
 def batch(job, *models, steer=""):

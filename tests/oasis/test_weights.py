@@ -7,7 +7,7 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from gridlink.regrid import stencils
-from tests.oasis.jobs import Boxes, eighths, entry, read_file, write_map
+from tests.support.oasis.jobs import Boxes, eighths, entry, read_file, write_map
 
 SOURCE = Boxes(
     "sea", (-171.3, 188.7, 12), (-71, 77, 8), land=[0, 1, 40, 41, 42, 52, 53, 54, 64, 65]

@@ -5,37 +5,14 @@ import pytest
 from numpy.testing import assert_allclose
 
 from gridlink import ConfigError
-from gridlink.oasis.namcouple import parse
-from gridlink.oasis.planning import scrip
-from gridlink.oasis.planning.grid_files import FileGrid
 from gridlink.oasis.planning.maps import find_map
-from tests.oasis.jobs import Boxes, entry, namcouple, write_file, write_map
-
-GLOBE = Boxes("to", (1.1, 361.1, 60), (-90, 90, 30))
-
-
-def scripr(setting):
-    return parse(namcouple(10, entry("A B", grids="from to", SCRIPR=setting))).entries[0]
-
-
-@pytest.fixture
-def regrid(tmp_path):
-    def mapped(setting, source, target, field):
-        planes = {g.name: g.planes.reshape(-1, *g.shape) for g in (source, target)}
-        centres = {"lon": 0, "lat": 1, "clo": slice(2, 6), "cla": slice(6, 10)}
-        for file, places in {"grids": centres, "masks": {"msk": 10}, "areas": {"srf": 11}}.items():
-            own = {f"{n}.{key}": planes[n][at] for n in planes for key, at in places.items()}
-            write_file(tmp_path / f"{file}.nc", **own)
-        grids = (FileGrid(tmp_path, g.name, g.size) for g in (source, target))
-        links = scrip.compute(scripr(setting).scrip, *grids)
-        return np.bincount(links.targets, links.weights[:, 0] * field[links.sources], target.size)
-
-    return mapped
+from tests.support.oasis.jobs import Boxes, write_map
+from tests.support.oasis.weights import GLOBE, reduced, regrid, scripr, smooth  # noqa: F401
 
 
 @pytest.mark.parametrize("shape", [(19, 36), (1, 684)])
 @pytest.mark.parametrize("is_source", [True, False])
-def test_cells_end_at_the_pole_that_their_corners_pass(regrid, shape, is_source):
+def test_cells_end_at_the_pole_that_their_corners_pass(regrid, shape, is_source):  # noqa: F811
     odd = Boxes("from", (-5, 355, 36), (-95, 95, 19))
     odd.shape = shape
     source, target = (odd, GLOBE) if is_source else (GLOBE, odd)
@@ -43,7 +20,7 @@ def test_cells_end_at_the_pole_that_their_corners_pass(regrid, shape, is_source)
     assert_allclose(got, 200 + target.lat, atol=5)
 
 
-def test_a_cell_that_is_nowhere_is_refused_unless_it_is_masked(regrid):
+def test_a_cell_that_is_nowhere_is_refused_unless_it_is_masked(regrid):  # noqa: F811
     source = Boxes("from", (0, 360, 36), (-90, 90, 18))
     source.planes[6, 100] = -999
     arguments = "CONSERV LR SCALAR LATLON 1 FRACAREA FIRST", source, GLOBE, np.ones(source.size)
@@ -63,13 +40,13 @@ def test_a_cell_that_is_nowhere_is_refused_unless_it_is_masked(regrid):
         ("BILINEAR LR SCALAR LATLON 10", 1800),
     ],
 )
-def test_neighbours_are_sought_only_in_the_bins(regrid, setting, filled):
+def test_neighbours_are_sought_only_in_the_bins(regrid, setting, filled):  # noqa: F811
     got = regrid(setting, Boxes("from", (10, 30, 20), (10, 20, 10)), GLOBE, np.full(200, 5.0))
     assert_allclose(got[got != 0], np.full(filled, 5.0))
 
 
 @pytest.mark.parametrize(("bins", "by_oasis"), [(1, [2.245, 2.138]), (10, [2.383, 1.758])])
-def test_so_is_the_fill_of_a_target_amid_masked_sources(regrid, bins, by_oasis):
+def test_so_is_the_fill_of_a_target_amid_masked_sources(regrid, bins, by_oasis):  # noqa: F811
     source = Boxes("from", (0, 360, 72), (-90, 90, 36))
     lon, lat = np.radians([source.lon, source.lat])
     source.planes[10] = np.sin(3 * lon) * np.cos(4 * lat + np.radians(10)) > 0.5
@@ -89,7 +66,7 @@ def rotated(name, lon, lat):
 
 
 @pytest.mark.parametrize("columns", [30, 10])
-def test_a_region_has_no_seam(regrid, columns):
+def test_a_region_has_no_seam(regrid, columns):  # noqa: F811
     source = rotated("from", (-15, 15, columns), (-10, 10, 20))
     target = rotated("to", (-2, 2, 11), (-9.85, -9.65, 2))
     got = regrid("BILINEAR LR SCALAR LATLON 1", source, target, 20 - 10 * (source.lon / 15) ** 2)
@@ -97,7 +74,7 @@ def test_a_region_has_no_seam(regrid, columns):
 
 
 @pytest.mark.parametrize("method", ["LOCCUNIF", "LOCCDIST"])
-def test_a_repeated_column_takes_no_share_of_a_river(regrid, method):
+def test_a_repeated_column_takes_no_share_of_a_river(regrid, method):  # noqa: F811
     source, target = (
         Boxes("from", (2, 22, 2), (1, 11, 1), [1]),
         Boxes("to", (0, 370, 37), (0, 20, 2)),
@@ -111,28 +88,13 @@ def test_a_map_under_its_older_name_is_used_whatever_its_links(tmp_path):
     assert find_map(scripr("DISTWGT LR SCALAR LATLON 1 4"), tmp_path) == path
 
 
-def reduced():
-    """With every seventh cell masked."""
-    rows = np.linspace(81.1, -81.3, 18)
-    lengths = (12 + 30 * np.cos(np.radians(rows))).astype(int)
-    grid = Boxes("from", (0, 360, lengths.sum()), (0, 1, 1), range(0, lengths.sum(), 7))
-    grid.planes[0] = np.concatenate([1.3 + np.arange(n) * 360 / n for n in lengths])
-    grid.planes[1] = rows.repeat(lengths)
-    return grid
-
-
-def smooth(grid):
-    lon, lat = np.radians(grid.planes[:2])
-    return 2 + np.cos(lat) ** 2 * np.cos(2 * lon)
-
-
 @pytest.mark.parametrize(("method", "of_oasis"), [("BILINEAR", 0.017151), ("BICUBIC", 0.0014317)])
-def test_the_coasts_of_a_reduced_grid_are_as_accurate_as_under_oasis(regrid, method, of_oasis):
+def test_the_coasts_of_a_reduced_grid_are_as_accurate_as_under_oasis(regrid, method, of_oasis):  # noqa: F811
     got = regrid(f"{method} D SCALAR LATITUDE 1", reduced(), GLOBE, smooth(reduced()))
     assert abs(got - smooth(GLOBE))[abs(GLOBE.lat) < 70].mean() == pytest.approx(of_oasis, rel=1e-3)
 
 
-def test_bicubic_from_the_outer_rows_of_a_reduced_grid_is_as_in_oasis(regrid):
+def test_bicubic_from_the_outer_rows_of_a_reduced_grid_is_as_in_oasis(regrid):  # noqa: F811
     got = regrid("BICUBIC D SCALAR LATITUDE 1", reduced(), GLOBE, smooth(reduced()))
     assert got[0] == pytest.approx(1.97822326818, abs=1e-9)
 
@@ -142,7 +104,7 @@ def test_bicubic_from_the_outer_rows_of_a_reduced_grid_is_as_in_oasis(regrid):
     ("theirs", "ours", "by_oasis"),
     [(1, 0.9, 1 / 0.9), (1, 0.2, 1), (1, 0.82, 1), (0.82, 1, 0.82), (1.5, 1.1, 1 / 1.1)],
 )
-def test_true_areas_correct_by_under_a_fifth(regrid, normalization, theirs, ours, by_oasis):
+def test_true_areas_correct_by_under_a_fifth(regrid, normalization, theirs, ours, by_oasis):  # noqa: F811
     source, target = Boxes("from", (0, 40, 20), (20, 50, 15)), Boxes("to", (9, 19, 5), (31, 41, 5))
     source.planes[11] *= theirs
     target.planes[11] *= ours
@@ -150,7 +112,7 @@ def test_true_areas_correct_by_under_a_fifth(regrid, normalization, theirs, ours
     assert_allclose(got, by_oasis, rtol=1e-3)
 
 
-def test_bicubic_does_not_extrapolate_far_from_a_region(regrid):
+def test_bicubic_does_not_extrapolate_far_from_a_region(regrid):  # noqa: F811
     source = reduced()
     source.planes[1] = 67 + source.planes[1] / 5
     noise = np.random.default_rng(0).random(source.size)

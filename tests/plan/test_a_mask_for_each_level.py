@@ -8,7 +8,7 @@ import pytest
 from gridlink.config.spec import FieldSpec
 from gridlink.plan.pieces import fold
 from gridlink.regrid import blocks
-from tests.plan.exchange import Exchange, couple, globe
+from tests.support.plan.exchange import Exchange, couple, globe
 
 
 def exchange(fields, levels, columns=8):

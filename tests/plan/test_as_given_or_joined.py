@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from gridlink.grids.grid import Grid
-from tests.grids.exact_overlaps import overlaps
-from tests.grids.gridfiles import quads
-from tests.plan.exchange import couple
-from tests.plan.test_rounding_between_kinds import TOTAL
-from tests.plan.test_single_precision import read
+from tests.support.grids.exact_overlaps import overlaps
+from tests.support.grids.gridfiles import quads
+from tests.support.plan.exchange import couple
+from tests.support.plan.single_precision import read
+from tests.support.plan.totals import TOTAL
 
 CORNERS = {
     **dict.fromkeys(["lattice", "boxes", "quads"], ((0, 1, 2, 3),)),

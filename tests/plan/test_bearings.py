@@ -9,8 +9,8 @@ from gridlink.config.runfile import parse
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.plan.pieces import fold
 from gridlink.regrid import blocks
-from tests.plan.exchange import Exchange, bits, couple, dealt, globe
-from tests.runs.meanings import band, run_file
+from tests.support.meanings import band, run_file
+from tests.support.plan.exchange import Exchange, bits, couple, dealt, globe
 
 WIND = {"units": "degree", "standard_name": "wind_from_direction"}
 SOURCE, TARGET = globe(24, 12), globe(7, 5)

@@ -6,7 +6,7 @@ import pytest
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.regrid import _apply, blocks
 from gridlink.regrid.sparse_operator import Arithmetic, Pick, SparseOperator
-from tests.plan.exchange import Exchange, bits, couple, dealt, globe, loaded, tripolar
+from tests.support.plan.exchange import Exchange, bits, couple, dealt, globe, loaded, tripolar
 
 RANDOM = np.random.default_rng(0)
 SOURCE, TARGET = globe(96, 48, RANDOM.random((48, 96)) < 0.9), globe(13, 7)

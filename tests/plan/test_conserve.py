@@ -4,16 +4,11 @@ import numpy as np
 import pytest
 
 from gridlink import ConfigError, Grid, OutOfRange
-from gridlink.config.spec import FieldSpec, ReadField
-from tests.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar
-from tests.runs.test_negative_weights import make_map
+from gridlink.config.spec import FieldSpec
+from tests.support.plan.conserve import RANDOM, SOURCE, TARGET, coupling, integral
+from tests.support.plan.exchange import Exchange, bits, dealt, globe
+from tests.support.values.negative_weights import make_map
 
-RANDOM = np.random.default_rng(0)
-SOURCE, TARGET = (
-    tripolar(RANDOM.random((12, 24)) > 0.3),
-    globe(31, 17, RANDOM.random((17, 31)) > 0.2),
-)
-FIELDS = {"f": FieldSpec(levels=2), "cover": FieldSpec(units="%")}
 PUTS = [
     {
         "f": np.ma.array(1 + RANDOM.random((2, 288)), mask=RANDOM.random((2, 288)) < [[0], [0.2]]),
@@ -29,19 +24,6 @@ SETTINGS = {
     "strays": {"strays": "nearest"},
     "budget": {"budget": True},
 }
-
-
-def coupling(rule, method="bilinear", by="", fields=FIELDS, **settings):
-    reads = {
-        "fixed": ReadField(source="f", method=method, weight_by=by, conserve=rule),
-        "loose": ReadField(source="f", method=method, weight_by=by),
-        "true": ReadField(source="f", weight_by=by),
-    }
-    return couple(fields, reads, **settings)
-
-
-def integral(values, fractions, normalize="covered", area=TARGET.area):
-    return (values * (fractions if normalize == "covered" else 1)).filled(0) @ area.ravel()
 
 
 @pytest.mark.parametrize("rule", ["scale", "add"])

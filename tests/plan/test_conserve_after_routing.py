@@ -12,10 +12,10 @@ from gridlink.config.spec import FieldSpec
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.regrid import mapfile
 from gridlink.regrid.export import write_map
-from tests.plan.exchange import Exchange, globe
-from tests.plan.losses import refusal
-from tests.plan.test_conserve import coupling, integral
-from tests.runs.meanings import run_file
+from tests.support.meanings import run_file
+from tests.support.plan.conserve import coupling, integral
+from tests.support.plan.exchange import Exchange, globe
+from tests.support.plan.losses import refusal
 
 IS_LAND = np.tile(np.arange(24) < 9, (12, 1))
 LAND, SEA = globe(24, 12, IS_LAND), globe(24, 12, ~IS_LAND)

@@ -5,7 +5,8 @@ import pytest
 
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.plan.packing import Packer, Unpacker, pack_together
-from tests.plan.exchange import Exchange, bits, couple, dealt, globe
+from tests.support.plan.dense import as_stored
+from tests.support.plan.exchange import Exchange, bits, couple, dealt, globe
 
 RANDOM = np.random.default_rng(0)
 FINE = globe(48, 24, RANDOM.random((24, 48)) < 0.8)
@@ -27,10 +28,6 @@ def put(seed):
     fields = {name: random.random(FINE.size) for name in FIELDS}
     holes = np.ma.masked_less(fields["holes"], 0.8)
     return fields | {"deep": random.random((5, FINE.size)), "holes": holes}
-
-
-def as_stored(coupling, schedule):
-    return schedule
 
 
 def dense(coupling, **options):

@@ -8,11 +8,11 @@ from gridlink.grids.edges import ROUND_OFF
 from gridlink.grids.grid import Grid
 from gridlink.regrid.export import write_map
 from gridlink.regrid.weights import weights
-from tests.grids.gridfiles import quads
-from tests.grids.shapes import delivered
-from tests.plan.exchange import couple
-from tests.plan.test_rounding_between_kinds import TOTAL
-from tests.plan.test_single_precision import IS_SEA, KINDS, LAT, LON, VALUES, read
+from tests.support.grids.gridfiles import quads
+from tests.support.grids.shapes import delivered
+from tests.support.plan.exchange import couple
+from tests.support.plan.single_precision import IS_SEA, KINDS, LAT, LON, VALUES, read
+from tests.support.plan.totals import TOTAL
 
 STEPS = np.arange(-2, 3)
 each_source = pytest.mark.parametrize("theirs", KINDS.values(), ids=KINDS)

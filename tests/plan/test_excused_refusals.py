@@ -7,7 +7,8 @@ import pytest
 
 import gridlink
 from gridlink.plan import planner
-from tests.plan.test_maps_keep_their_word import RUNOFF, Exchange, couple, dense, globe, saved
+from tests.support.plan.exchange import Exchange, couple, globe
+from tests.support.plan.maps import RUNOFF, dense, saved
 
 
 @pytest.fixture

@@ -13,7 +13,7 @@ from gridlink.client.out.arrays import OutArrays, OutForms, copy_back
 from gridlink.config.spec import FieldSpec
 from gridlink.errors import UsageError
 from gridlink.plan.packing import Packer
-from tests.plan.exchange import Exchange, couple, globe
+from tests.support.plan.exchange import Exchange, couple, globe
 
 FIELDS = {"b": FieldSpec(dtype="float32"), "a": FieldSpec(), "c": FieldSpec(levels=2)}
 CELLS = np.arange(15).reshape(3, 5)

@@ -10,7 +10,8 @@ from gridlink.plan.registration import register
 from gridlink.plan.registration_set import whole_grid
 from gridlink.plan.repeats import with_repeats
 from gridlink.regrid.export import write_map
-from tests.plan.exchange import Exchange, couple, globe
+from tests.support.plan.exchange import Exchange, couple, globe
+from tests.support.plan.halos import CELLS, HALO, LAT, LON, UNFILLED
 
 SOURCE = globe(97, 49)
 VALUES = {"f": np.random.default_rng(0).uniform(250, 300, SOURCE.size)}
@@ -67,16 +68,6 @@ def test_the_whole_grid_and_its_repeats_are_as_the_owners_have_them():
 def test_a_ranks_masked_halo_does_not_hide_its_own_cell():
     grid = share(0, 36, "blank")[0]
     assert grid.mask.all() and grid.area.min() > 0
-
-
-COLUMN, ROW = np.meshgrid(np.arange(-1, 13), np.arange(2))
-HALO, CELLS = (COLUMN < 0) | (COLUMN > 11), ROW * 12 + COLUMN % 12
-LON, LAT = 30.0 * (COLUMN[..., None] + [0, 1, 1, 0]), 20.0 * (ROW[..., None] + [0, 0, 1, 1])
-UNFILLED = {
-    "mask": HALO | (CELLS % 11 > 0),
-    "angle": np.where(HALO, 0, 90.0),
-    "model_area": np.where(HALO, 1, 0.2),
-}
 
 
 def band(part, joined, halo=None, **extras):

@@ -7,7 +7,7 @@ import gridlink
 from gridlink.config.coupling import couplings
 from gridlink.regrid.export import write_map
 from tests.harness import PATIENCE, results
-from tests.plan.exchange import Exchange, dealt, globe, tripolar
+from tests.support.plan.exchange import Exchange, dealt, globe, tripolar
 
 RUN = """
 [components.ocean]

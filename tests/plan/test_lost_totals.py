@@ -7,8 +7,8 @@ import pytest
 from gridlink import Grid
 from gridlink.config.spec import FieldSpec
 from gridlink.regrid.export import write_map
-from tests.plan.exchange import couple, dealt, globe, tripolar, tripolar_corners
-from tests.plan.losses import refusal
+from tests.support.plan.exchange import couple, dealt, globe, tripolar, tripolar_corners
+from tests.support.plan.losses import refusal
 
 TOTAL = {"f": FieldSpec(extensive=True)}
 IS_SEA = np.random.default_rng(0).random((12, 24)) < 0.7

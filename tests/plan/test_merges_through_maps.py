@@ -13,18 +13,10 @@ from gridlink.config.coupling import gets_of
 from gridlink.config.runfile import parse
 from gridlink.regrid import mapfile
 from gridlink.regrid.export import write_map
-from tests.plan.exchange import Exchange, bits, dealt
-from tests.plan.test_single_precision import KINDS
-from tests.runs.meanings import band
-
-RUN = """
-components.a = { ranks = 1, outputs.out = { every = 1, fields = ["x"] } }
-components.c = { ranks = 1, outputs.out = { every = 1, fields = ["x"] } }
-[components.b]
-ranks = 1
-inputs.in.merge.sea = { from = "a.out", weights = "map.nc" }
-inputs.in.merge.land = { from = "c.out", rest = true }
-"""
+from tests.support.meanings import band
+from tests.support.plan.exchange import Exchange, bits, dealt
+from tests.support.plan.merges import RUN
+from tests.support.plan.single_precision import KINDS
 
 
 def planned(tmp_path, method, mask):

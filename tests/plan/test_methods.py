@@ -7,19 +7,18 @@ import pytest
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
-from tests.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar, tripolar_corners
+from tests.support.plan.exchange import (
+    Exchange,
+    bits,
+    couple,
+    dealt,
+    globe,
+    tripolar,
+    tripolar_corners,
+)
+from tests.support.plan.fields import continents, smooth
 
 METHODS = ["conservative", "conservative2", "bilinear", "patch", "nearest"]
-
-
-def smooth(grid):
-    x, y, z = grid.cells().points().T
-    return 2 + x * y + z
-
-
-def continents(grid):
-    x, y, z = grid.cells().points().T
-    return (np.sin(4 * x + 1) * np.cos(3 * y) + z / 2 < 0.3).reshape(grid.shape)
 
 
 def split(coupling, source, target, seed=None):

@@ -8,7 +8,7 @@ from gridlink.errors import UsageError
 from gridlink.plan.packing import Packer
 from gridlink.plan.pieces import PieceWriter, fold
 from gridlink.plan.registration import register
-from tests.plan.exchange import Exchange, couple, globe
+from tests.support.plan.exchange import Exchange, couple, globe
 
 INDEX = np.arange(24).reshape(4, 6)
 SEA, HALO = INDEX % 5 != 0, INDEX % 6 == 1

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from tests.grids import shapes
-from tests.plan.exchange import Exchange, couple
+from tests.support.grids import shapes
+from tests.support.plan.exchange import Exchange, couple
 
 RUN = """
 [components.a]

@@ -7,9 +7,9 @@ from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.regrid.export import write_map
-from tests.grids import shapes
-from tests.grids.gridfiles import quads
-from tests.plan.exchange import Exchange, bits, couple, dealt, globe
+from tests.support.grids import shapes
+from tests.support.grids.gridfiles import quads
+from tests.support.plan.exchange import Exchange, bits, couple, dealt, globe
 
 RUNOFF = {"f": FieldSpec(extensive=True)}
 FULL_HEIGHT = np.linspace(-90, 90, 7)

@@ -5,8 +5,8 @@ import pytest
 
 from gridlink.config.spec import ReadField
 from gridlink.grids.grid import Grid
-from tests.grids.shapes import REAL_GRIDS
-from tests.plan.exchange import Exchange, bits, couple, dealt
+from tests.support.grids.shapes import REAL_GRIDS
+from tests.support.plan.exchange import Exchange, bits, couple, dealt
 
 pytestmark = pytest.mark.skipif(not REAL_GRIDS.is_dir(), reason="the real grids are not here")
 

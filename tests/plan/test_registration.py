@@ -11,7 +11,7 @@ from gridlink.grids.grid import Grid
 from gridlink.plan.codec import encode
 from gridlink.plan.footprint import find_fault
 from gridlink.plan.registration import Tally, register
-from tests.plan.exchange import Exchange, Side, couple, dealt, globe, tripolar_corners
+from tests.support.plan.exchange import Exchange, Side, couple, dealt, globe, tripolar_corners
 
 PRODUCER = ComponentSpec(ranks=2, outputs={"out": couple().output})
 GRID = globe(4, 2, np.arange(8) != 0)

@@ -14,9 +14,9 @@ from gridlink.plan.path_choice import value_bytes
 from gridlink.plan.summary import summarize
 from gridlink.plan.sums import offload
 from gridlink.plan.tiling import tiles
-from tests.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar
-from tests.plan.test_properties import cases, splits
-from tests.plan.test_tiles import needs
+from tests.support.plan.cases import cases, splits
+from tests.support.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar
+from tests.support.plan.tiles import needs
 
 
 @pytest.fixture

@@ -8,8 +8,8 @@ from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.plan.rivers import surroundings
 from gridlink.regrid import strays
-from tests.plan.exchange import Exchange, couple, dealt, globe, tripolar
-from tests.plan.test_methods import continents, smooth
+from tests.support.plan.exchange import Exchange, couple, dealt, globe, tripolar
+from tests.support.plan.fields import continents, smooth
 
 AS_FLUX = ReadField(source="f", conversion=Conversion("m3 s-1 sr-1", 1, 0, True))
 SEAS = {

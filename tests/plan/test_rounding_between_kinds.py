@@ -7,13 +7,13 @@ from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.grids.grid import Grid
 from gridlink.regrid.export import write_map
 from gridlink.regrid.weights import weights
-from tests.grids.gridfiles import quads
-from tests.grids.shapes import delivered
-from tests.plan.exchange import couple
-from tests.plan.test_single_precision import KINDS, LON, read
+from tests.support.grids.gridfiles import quads
+from tests.support.grids.shapes import delivered
+from tests.support.plan.exchange import couple
+from tests.support.plan.single_precision import KINDS, LON, read
+from tests.support.plan.totals import TOTAL
 
 LAT = np.linspace(-90, 90, 34)
-TOTAL = couple({"f": FieldSpec(extensive=True)})
 PAIRS = [("polygons", other)[::way] for other in ("lattice", "boxes") for way in (1, -1)]
 CASES = [(kinds, types) for kinds in PAIRS for types in (("f8", "f4"), ("f4", "f8"))]
 CASES += [(kinds, ("f4", "f4")) for kinds in PAIRS if "lattice" in kinds]

@@ -15,7 +15,7 @@ from gridlink.plan.packing import Packer, Unpacker, rank_schedule
 from gridlink.plan.pieces import fold
 from gridlink.plan.schedule import AssemblyPlan, ShardSchedule
 from gridlink.plan.summary import reads_kept, summarize, worst_storage
-from tests.plan.exchange import Exchange, couple, dealt, globe
+from tests.support.plan.exchange import Exchange, couple, dealt, globe
 
 FINE, COARSE = globe(16, 8), globe(4, 2)
 

@@ -4,21 +4,8 @@ import numpy as np
 import pytest
 
 from gridlink.config.spec import FieldSpec, ReadField
-from gridlink.grids.grid import Grid
-from tests.grids.gridfiles import quads
-from tests.plan.exchange import Exchange, bits, couple, dealt
-
-LON, LAT = np.linspace(-0.4, 359.6, 151), np.linspace(-61.1, 70.3, 13)
-"""In single precision, the ring overlaps itself."""
-KINDS = {
-    "lattice": Grid.rectilinear,
-    "polygons": lambda *edges, mask: Grid.polygons(*map(quads, np.meshgrid(*edges)), mask=mask),
-    "boxes": lambda *edges, mask: Grid.polygons(
-        *map(quads, np.meshgrid(*edges)), mask=mask, parallels=True
-    ),
-}
-VALUES = 1 + np.random.default_rng(0).random(12 * 150)
-IS_SEA = np.random.default_rng(1).random((12, 150)) > 0.3
+from tests.support.plan.exchange import couple
+from tests.support.plan.single_precision import IS_SEA, KINDS, LAT, LON, VALUES, read
 
 pytestmark = [
     pytest.mark.parametrize("kind", KINDS),
@@ -31,13 +18,6 @@ def grids(kind, types, masks=(None, None), stride=1):
         KINDS[kind](LON[::step].astype(dtype), LAT[::step].astype(dtype), mask=mask)
         for dtype, mask, step in zip(types, masks, (1, stride), strict=True)
     ]
-
-
-def read(coupling, source, target, values=VALUES):
-    found = Exchange(coupling, source, target).read({"f": values})
-    split = Exchange(coupling, source, target, dealt(source, 3, 1), dealt(target, 7), (1, 1))
-    assert bits(split.read({"f": values})) == bits(found)
-    return found["f"]
 
 
 @pytest.mark.parametrize("method", ["conservative", "conservative2", "bilinear", "nearest"])

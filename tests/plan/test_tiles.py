@@ -11,16 +11,9 @@ from msgspec import msgpack
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.plan import codec
 from gridlink.plan.tiling import tiles
-from tests.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar
-from tests.plan.test_properties import cases, splits
-
-
-def needs(exchange):
-    return {
-        (shard, producer): table.needs
-        for shard, schedule in exchange.schedules.items()
-        for producer, table in schedule.tables.items()
-    }
+from tests.support.plan.cases import cases, splits
+from tests.support.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar
+from tests.support.plan.tiles import needs
 
 
 @settings(deadline=None, max_examples=60)

@@ -6,7 +6,7 @@ import pytest
 from gridlink.config.spec import FieldSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
-from tests.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar
+from tests.support.plan.exchange import Exchange, bits, couple, dealt, globe, tripolar
 
 
 def test_an_uncovered_cell_is_missing_and_counted_never_zero():

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from gridlink.grids.batches import on_cores
 from gridlink.grids.grid import Grid
 from gridlink.regrid.weights import weights
-from tests.grids import shapes
+from tests.support.grids import shapes
 
 GLOBAL = {
     "regular": shapes.regular(18),

@@ -8,50 +8,16 @@ import pytest
 
 import gridlink
 from gridlink.regrid.weights import weights
-from tests.grids import shapes
-from tests.harness import results
+from tests.support.grids import shapes
+from tests.support.grids.coupled import METHODS, RUN, couple
 
-METHODS = ["conservative", "conservative2", "bilinear", "nearest"]
 REAL = "cf_mom6_tripolar_half_degree_areacello.nc", "cf_icon_esm_lr_tas.nc"
-
-RUN = """
-[components.ocean]
-ranks = {ranks}
-[components.ocean.outputs.surface]
-every = 1
-fields.sst = {{}}
-[components.atmosphere]
-ranks = 1
-"""
-INPUT = """
-[components.atmosphere.inputs.{0}]
-from = "ocean.surface"
-method = "{0}"
-"""
 MODEL = """
 [components.{name}]
 ranks = {ranks}
 outputs.state = {{ every = 1, fields.x = {{}} }}
 inputs.other = {{ from = "{other}.state", lag = {lag} }}
 """
-
-
-def couple(start_run, source, target, values, parts):
-    """Each ocean rank knows only its own cells' corners."""
-    run = start_run(RUN.format(ranks=len(parts)) + "".join(map(INPUT.format, METHODS)))
-
-    def ocean(rank):
-        own = parts[rank]
-        known = source.lon[own], source.lat[own], source.mask.ravel()[own]
-        grid = gridlink.Grid.polygons(*known, cells=own, shape=source.shape)
-        with gridlink.join("ocean", grid=grid, cells=own) as link:
-            link.put("surface", 0, {"sst": values[own]})
-
-    ranks = run.spawn_all("ocean", ocean)
-    with run.join("atmosphere", grid=target) as link:
-        found = {method: link.get(method, 0)["sst"].filled(np.nan) for method in METHODS}
-    results(ranks)
-    return found
 
 
 def ocean_and_atmosphere(real):

@@ -10,27 +10,11 @@ from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.regrid.overlaps import refuse_overlaps
 from gridlink.regrid.weights import weights
-from tests.grids import shapes
-from tests.grids.gridfiles import EAST, NORTH, quads, write
 from tests.harness import cli, results
-from tests.regrid.test_coupled import INPUT, METHODS, RUN, couple
-
-FGOALS = shapes.REAL_GRIDS.with_name("trap-files") / "cf_fgoals_f3_tripolar_no_bounds_tos.nc"
-
-
-def octahedral(half, dtype=float):
-    sines = np.append(0, np.cumsum(np.polynomial.legendre.leggauss(2 * half)[1])) - 1
-    edges = np.degrees(np.arcsin(-sines.clip(-1, 1)))
-    edges[[0, -1]] = 90, -90
-    lon, lat = [], []
-    for row in range(2 * half):
-        count = 20 + 4 * min(row, 2 * half - 1 - row)
-        lon.append((np.arange(count)[:, None] + [-0.5, 0.5, 0.5, -0.5]) * 360 / count)
-        lat.append(np.tile(edges[[row + 1, row + 1, row, row]], (count, 1)))
-    return Grid.polygons(np.concatenate(lon).astype(dtype), np.concatenate(lat).astype(dtype))
-
-
-O24 = octahedral(24)
+from tests.support.grids import shapes
+from tests.support.grids.coupled import INPUT, METHODS, RUN, couple
+from tests.support.grids.gridfiles import EAST, NORTH, quads, write
+from tests.support.grids.overlapping import FGOALS, O24, octahedral, overlapping
 
 
 def test_an_octahedral_grid_has_the_area_of_the_sphere():
@@ -111,11 +95,6 @@ def test_a_published_fold_without_bounds_counts_once():
     cover = weights("conservative", cells, shapes.regular(180).cells()).sums().reshape(180, 360)
     assert cover.max() < 1 + 1e-6 and cover[-3:].min() > 1 - 1e-6
     refuse_overlaps(cells, cells.index, "the source")
-
-
-def overlapping():
-    lon = np.array([[0, 10, 11, 0], [9, 20, 20, 10.0]])
-    return Grid.polygons(lon, np.array([[0, 0, 10, 10]] * 2))
 
 
 def test_the_command_writes_no_map_of_cells_that_overlap(tmp_path):

@@ -13,22 +13,11 @@ from gridlink.grids.grid import Grid
 from gridlink.regrid.export import write_map
 from gridlink.regrid.mapfile import has_negatives, needed, read_rows
 from gridlink.regrid.weights import weights
-from tests.grids import gridfiles, shapes
 from tests.harness import cli
+from tests.support.grids import gridfiles, shapes
+from tests.support.grids.map_files import SCRIP_NAMES
 
 SOURCE, TARGET = shapes.with_land(shapes.rotated(8)), shapes.regular(6)
-
-SCRIP_NAMES = {
-    "row": "dst_address",
-    "col": "src_address",
-    "S": "remap_matrix",
-    "area_b": "dst_grid_area",
-    "frac_b": "dst_grid_frac",
-    "xc_a": "src_grid_center_lon",
-    "yc_a": "src_grid_center_lat",
-    "xc_b": "dst_grid_center_lon",
-    "yc_b": "dst_grid_center_lat",
-}
 
 
 @pytest.fixture(params=[netcdf.BATCH, 37], ids=["at once", "in batches"])

@@ -7,10 +7,10 @@ from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.regrid.export import write_map
 from gridlink.regrid.weights import weights
-from tests.grids import shapes
-from tests.grids.gridfiles import write
-from tests.plan.exchange import Exchange, couple
-from tests.regrid.test_every_place_counts_once import FGOALS, O24, overlapping
+from tests.support.grids import shapes
+from tests.support.grids.gridfiles import write
+from tests.support.grids.overlapping import FGOALS, O24, overlapping
+from tests.support.plan.exchange import Exchange, couple
 
 GLOBE = shapes.regular(3)
 

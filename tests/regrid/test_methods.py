@@ -6,7 +6,7 @@ import pytest
 from gridlink.grids.grid import Grid
 from gridlink.regrid.nearest import closest
 from gridlink.regrid.weights import reach, weights
-from tests.grids import shapes
+from tests.support.grids import shapes
 
 METHODS = ["conservative", "conservative2", "bilinear", "nearest", "distance(4)"]
 WITH_GAUSSIAN = [*METHODS, "gaussian(5, 0.5)"]

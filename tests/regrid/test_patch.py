@@ -6,8 +6,8 @@ import pytest
 from gridlink.grids.arrays import sums
 from gridlink.grids.grid import Grid
 from gridlink.regrid.weights import weights
-from tests.plan.exchange import globe, tripolar
-from tests.plan.test_methods import continents, smooth
+from tests.support.plan.exchange import globe, tripolar
+from tests.support.plan.fields import continents, smooth
 
 
 def errors(method, source, target):

@@ -4,8 +4,8 @@ import pytest
 from gridlink.grids.grid import Grid
 from gridlink.regrid.mapfile import read_rows
 from gridlink.regrid.weights import weights
-from tests.grids import shapes
-from tests.grids.shapes import REAL_GRIDS
+from tests.support.grids import shapes
+from tests.support.grids.shapes import REAL_GRIDS
 
 pytestmark = pytest.mark.skipif(not REAL_GRIDS.is_dir(), reason="the real grid files are absent")
 

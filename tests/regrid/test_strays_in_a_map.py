@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 import gridlink
-from tests.grids import shapes
 from tests.harness import cli
-from tests.runs.meanings import run_file
+from tests.support.grids import shapes
+from tests.support.meanings import run_file
 
 
 def test_a_map_keeps_a_rivers_sum_on_ranks_that_give_their_own_corners(start_run, tmp_path):

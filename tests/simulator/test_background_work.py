@@ -7,9 +7,9 @@ import pytest
 from gridlink.broker.exchange import route_sender
 from gridlink.broker.exchange.reduction import BATCH, _batch
 from gridlink.broker.state.rank_state import Retention
-from tests.plan.exchange import couple
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, one_way, play
+from tests.support.plan.exchange import couple
 
 
 def test_the_ranks_fold_in_turns_and_all_at_the_end_of_a_window():

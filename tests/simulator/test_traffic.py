@@ -10,7 +10,6 @@ from gridlink.broker.exchange.read_server import WINDOW
 from gridlink.client.getting.input import Input
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
-from tests.plan.exchange import globe
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
@@ -26,6 +25,7 @@ from tests.simulator.scripting import (
     waiting_in_mpi,
 )
 from tests.simulator.world import World
+from tests.support.plan.exchange import globe
 
 STEP, STEPS, RANKS = 2.0, 12, 3
 STEADY = range(3, STEPS - 1)

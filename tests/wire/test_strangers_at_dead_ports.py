@@ -4,10 +4,10 @@ import socket
 from contextlib import suppress
 
 from gridlink.wire.knock import CallerChannel
-from tests.bindings.compiling import need
 from tests.harness import PATIENCE, wait_until
-from tests.runs.stories import pair
-from tests.runs.strangers import listeners
+from tests.support.compiling import need
+from tests.support.stories import pair
+from tests.support.strangers import listeners
 
 
 def test_a_knock_does_not_hold_up_an_mpirun(start_run):

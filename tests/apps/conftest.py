@@ -1,3 +1,0 @@
-from tests.apps.browser import browser, page
-
-__all__ = ["browser", "page"]

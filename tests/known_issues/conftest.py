@@ -1,1 +1,0 @@
-from tests.runs.conftest import story  # noqa: F401

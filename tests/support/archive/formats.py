@@ -1,0 +1,7 @@
+"""Opens an archive, whichever format it has."""
+
+import xarray
+
+
+def opened(store):
+    return xarray.open_zarr(store, chunks=None).load()

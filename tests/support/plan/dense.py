@@ -1,0 +1,5 @@
+"""A plan as it is after being stored."""
+
+
+def as_stored(coupling, schedule):
+    return schedule

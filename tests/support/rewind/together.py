@@ -1,0 +1,4 @@
+"""Run files with `recover = "together"`."""
+
+TOGETHER = 'storage.recover = "together"\n'
+ARCHIVE = "gridlink archive"
