@@ -19,7 +19,7 @@ import psutil
 
 from benchmarks.layers import Layers
 from benchmarks.result import Result
-from benchmarks.shared import Barrier, shared_zeros
+from benchmarks.shared import Barrier, pretend_job, shared_zeros
 from benchmarks.workload import SIDES, WARM_UP, Workload
 from gridlink import Frame, Link, join
 from gridlink.apps.demo.processes import fork_ranks
@@ -39,6 +39,10 @@ def run_file(workload: Workload) -> str:
     lines += ["[network]", f"tls = {str(workload.tls).lower()}"]
     for side, name in enumerate(SIDES):
         lines += [f"[components.{name}]", f"ranks = {workload.ranks[side]}"]
+        if workload.accept:
+            lines += ['lost_reads = "accept"']
+        if workload.checkpoint_steps:
+            lines += [f"checkpoint_every = {STEP * workload.checkpoint_steps}"]
         lines += [f"[components.{name}.outputs.out]", f"every = {STEP}"]
         for field, dtype in workload.dtypes().items():
             lines += [f'fields.{field} = {{ dtype = "{dtype}", levels = {workload.levels} }}']
@@ -141,6 +145,8 @@ class Rank:
             bench.barrier.wait()
 
     def _exchange(self, link: Link, step: int) -> None:
+        if (every := self._workload.checkpoint_steps) and not step % every:
+            link.checkpoint(step * STEP)
         fields = self._fill(step)
         with self._timed(step):
             if self._workload.no_wait:
@@ -201,6 +207,8 @@ def _costs(usage: resource.struct_rusage) -> Floats:
 def measure(workload: Workload, directory: str) -> Result:
     bench = Bench(workload, RunFolder(directory))
     run = runfile.parse(run_file(workload), "the benchmark's run file")
+    if workload.in_job:
+        pretend_job()
     try:
         local.up(run, bench.folder, brokers=sum(bench.machines), simulate_machines=True)
         if not fork_ranks(lambda place: Rank(bench, place).run(), range(sum(workload.ranks))):
@@ -219,8 +227,8 @@ def main() -> None:
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
     workload = Workload.chosen(options)
-    if workload.behind and (workload.out or workload.no_wait):
-        parser.error("--behind times plain gets alone: leave out --out and --no-wait")
+    if workload.behind and (workload.out or workload.no_wait or workload.checkpoint_steps):
+        parser.error("--behind times plain gets: leave out --out, --no-wait and --checkpoint-steps")
     if workload.invalid and ":" in workload.ocean_grid + workload.atmosphere_grid:
         parser.error("--invalid can be checked only between evenly spaced grids")
     with tempfile.TemporaryDirectory(prefix="gridlink-bench-") as directory:

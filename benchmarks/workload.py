@@ -24,6 +24,9 @@ _GRIDLINK_ONLY = {
     "invalid",
     "behind",
     "durability",
+    "in_job",
+    "accept",
+    "checkpoint_steps",
     "delivery",
     "no_wait",
     "out",
@@ -87,6 +90,9 @@ class Workload:
     invalid: bool = _option(False, "mark another tenth of the cells invalid at each step")
     behind: int = _option(0, "put this many steps first, and time catching up, for each read")
     durability: str = _option("auto", "as in the run file", "auto", "memory", "disk")
+    in_job: bool = _option(False, "as in a scheduler's job")
+    accept: bool = _option(False, 'lost_reads = "accept", so that no get waits for a disk')
+    checkpoint_steps: int = _option(0, "steps between checkpoints, which are not timed")
     delivery: str = _option("auto", "as in the run file", "auto", "direct", "bundled")
     no_wait: bool = _option(False, "put(wait=False), with the receipt awaited after the get")
     out: bool = _option(False, "get(out=) into the same arrays each time")

@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.critical_path.job import WARM_UP, Job, Rank
+from benchmarks.shared import pretend_job
 from gridlink import RunHandle
 from gridlink.apps.demo.processes import fork_ranks
 from gridlink.apps.demo.synthetic import Floats
@@ -37,9 +38,9 @@ def beyond_work(job: Job, handle: RunHandle | None) -> Floats:
     return 1e3 * (took - job.worked.max(axis=1)[WARM_UP:])
 
 
-def measure(job: Job, brokers: int, folder: Path) -> dict[str, float]:
+def measure(job: Job, brokers: int, folder: Path, accept: bool = False) -> dict[str, float]:
     free = beyond_work(job, None)
-    (file := folder / "run.toml").write_text(job.run_file())
+    (file := folder / "run.toml").write_text(job.run_file(accept))
     handle = RunHandle(folder / "run")
     try:
         handle.up(file, brokers=brokers, simulate_machines=True)
@@ -68,14 +69,18 @@ def main() -> None:
     add("--work-ms", type=float, default=50, help="a rank works 0.7-1 of it, and a straggler 1.3")
     add("--brokers", type=int, default=3)
     add("--seed", type=int, default=0, help="of the pieces' sizes, the work and the stragglers")
+    add("--in-job", action="store_true", help="as in a scheduler's job")
+    add("--accept", action="store_true", help='lost_reads = "accept": no get waits for a disk')
     options = parser.parse_args()
+    if options.in_job:
+        pretend_job()
     if min(*options.ranks, options.rows, options.steps) < 1:
         parser.error("--ranks, --rows and --steps must be at least 1")
     if sum(options.ranks) > (cores := len(os.sched_getaffinity(0))):
         parser.error(f"each rank needs a core, and there are {cores}: give fewer --ranks")
     job = Job(options.ranks, options.rows, options.steps, options.work_ms / 1e3, options.seed)
     with tempfile.TemporaryDirectory(prefix="gridlink-path-") as scratch:
-        print(json.dumps(result := measure(job, options.brokers, Path(scratch))))
+        print(json.dumps(result := measure(job, options.brokers, Path(scratch), options.accept)))
     if result["wrong_values"]:
         sys.exit(f"FAILED: {result['wrong_values']:,} values were wrong")
 

@@ -58,10 +58,11 @@ class Job:
         self.ended, self.worked, self.cpu = shared_zeros(3, steps, sum(ranks))
         self.checked, self.wrong = shared_zeros(2, sum(ranks))
 
-    def run_file(self) -> str:
+    def run_file(self, accept: bool = False) -> str:
         lines = []
         for name, count in self.ranks.items():
             lines += [f"[components.{name}]", f"ranks = {count}"]
+            lines += ['lost_reads = "accept"'] * accept
             for each in OUTPUTS[name]:
                 lines += [f"outputs.{each} = {{ every = {STEP}, fields = {list(_scales(each))} }}"]
             lines += [f'inputs.{each} = "{_PRODUCER[each]}.{each}"' for each in INPUTS[name]]

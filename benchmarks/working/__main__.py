@@ -17,6 +17,7 @@ from pathlib import Path
 import numpy as np
 from msgspec import json, structs
 
+from benchmarks.shared import pretend_job
 from gridlink import Link, RunHandle
 from gridlink.apps.demo import __main__ as programs
 from gridlink.apps.demo import driver, wiring
@@ -103,8 +104,11 @@ def main() -> None:
     add("--steps", type=int, default=96)
     add("--step-seconds", type=float, default=1.0)
     add("--checkpoint-steps", type=int, default=48, help="0 is never")
+    add("--in-job", action="store_true", help="as in a scheduler's job")
     add("--dir", type=Path, help="a new folder in which to keep the run and its logs")
     options = parser.parse_args()
+    if options.in_job:
+        pretend_job()
     model = COUPLERS[options.coupler]
     scenario = structs.replace(
         named(options.size).scaled(options.fraction),

@@ -4,7 +4,7 @@ from os.path import basename
 
 import msgspec
 import xxhash
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from gridlink.config.spec import ComponentSpec, InputSpec, RunSpec
 
@@ -16,9 +16,10 @@ def fingerprint(run: RunSpec) -> str:
     return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(agreed))
 
 
-def _portable(spec: ComponentSpec) -> ComponentSpec:
+def _portable(spec: ComponentSpec) -> dict[str, object]:
+    """Give the keys that are set, so that a new key changes no run's fingerprint."""
     merges = sorted((spec.merges or {}).items())
-    return replace(
+    portable = replace(
         spec,
         command="",
         starts_ranks=msgspec.UNSET,
@@ -27,6 +28,7 @@ def _portable(spec: ComponentSpec) -> ComponentSpec:
         env=msgspec.UNSET,
         detach_on_close=msgspec.UNSET,
         optional=msgspec.UNSET,
+        lost_reads=msgspec.UNSET,
         ok_statuses=msgspec.UNSET,
         grids={},  # The ranks' grids are compared when they join.
         outputs={
@@ -36,6 +38,7 @@ def _portable(spec: ComponentSpec) -> ComponentSpec:
         inputs={name: _portable_input(read) for name, read in sorted(spec.inputs.items())},
         merges=spec.merges and {n: replace(m, initial=basename(m.initial)) for n, m in merges},
     )
+    return {key: value for key, value in asdict(portable).items() if value is not msgspec.UNSET}
 
 
 def _portable_input(read: InputSpec) -> InputSpec:

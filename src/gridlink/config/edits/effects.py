@@ -67,6 +67,7 @@ def with_settings(stored: RunSpec, run: RunSpec) -> RunSpec:
             command=new.command,
             starts_ranks=new.starts_ranks,
             replay=new.replay,
+            lost_reads=new.lost_reads,
             het_group=new.het_group,
             cwd=new.cwd,
             env=new.env,
