@@ -36,7 +36,8 @@ from tests.simulator.courier import CourierThread, Way
 from tests.simulator.lines import LineThread, WriterThread
 from tests.simulator.memory import Memory
 
-_SECONDS = {"turn": 0.0005, "compute": 0.004, "plan": 0.03, "disk": 0.02, "store": 0.01}
+_SECONDS = {"turn": 0.0005, "plan": 0.03, "disk": 0.02, "store": 0.01}
+_SECONDS |= dict.fromkeys(("compute", "fold"), 0.004)
 _EXPECTED = (OSError, StoreUnavailable, Unreadable, GridlinkError)
 """Any other exception of a job is a bug, though a real broker would only log it."""
 

@@ -18,11 +18,12 @@ class CourierThread:
 
     def step(self):
         before = self.courier.counts
-        while self.courier.step():
-            pass
-        if self.courier.counts.sent > before.sent:
-            for way in list(self.ways):
-                way.pass_on()
+        is_busy = True
+        while is_busy:
+            is_busy = self.courier.step()
+            if self.courier.counts.sent > before.sent:
+                for way in list(self.ways):
+                    is_busy |= way.pass_on()
         if self.courier.counts.landed > before.landed:
             for threads in self._broker.inbox.memory.sleepers.values():
                 for thread in threads:
@@ -63,9 +64,12 @@ class Way:
         self._outer.close()
 
     def pass_on(self):
+        """True if it has made room in the socket."""
+        has_room = self.lane.sends and _readable(self._outer)
         while self.lane.sends and ((found := self._outer.receive()) or _readable(self._outer)):
             for message, body in found:
                 self._end.send(message, body)
+        return has_room
 
     def feed(self):
         """One frame at a time, so that none is behind a lane that goes back."""

@@ -1,11 +1,14 @@
 """The courier carries the usual bundle, and never makes a read wait for a tick."""
 
 from statistics import median
+from unittest.mock import patch
 
 import pytest
 
 from gridlink.broker import node
+from gridlink.broker.exchange.route_sender import RouteSender
 from gridlink.config.spec import RunSpec
+from gridlink.errors import EndOfStream
 from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
@@ -88,3 +91,21 @@ def test_it_sends_no_put_that_has_overtaken_one_on_its_way_to_the_disks():
         result(air.get(1)), result(air.get(2))
 
     World(one_way(air={"delivery": "bundled"}, hiccups=0), 0, model=Puppet).play(script)
+
+
+def test_ranks_that_close_together_have_the_pulls_reviewed_once():
+    def script(world):
+        oceans = [joined(world, ("ocean", k)) for k in range(3)]
+        airs = [joined(world, ("air", k)) for k in range(2)]
+        for call in [ocean.put(0) for ocean in oceans] + [air.get(0) for air in airs]:
+            result(call)
+        sleep(1)
+        real = RouteSender.reconsider
+        with patch.object(RouteSender, "reconsider", autospec=True, side_effect=real) as reviews:
+            for call in [ocean.begin(lambda link: link.close()) for ocean in oceans]:
+                result(call)
+            with pytest.raises(EndOfStream):
+                result(airs[0].get(1))
+        assert reviews.call_count == 1
+
+    World(three_to_two(), 0, model=Puppet).play(script)

@@ -135,13 +135,37 @@ def test_a_bundle_that_it_cannot_make_is_left_to_python(ends, why):
     assert not withdraw(given) and not is_readable(ends.outer)
 
 
-def test_python_gets_the_rest_of_a_frame_that_the_socket_has_no_room_for(ends):
+def two_large_bundles(ends):
+    """The socket has room for a part of the first. Gives their frames."""
     rank, program, piece = Rank(ends.courier), backwards(500_000), block(0, 500_000)
-    given = ordered(ends, [rank], program)
+    given = [ordered(ends, [rank], program) for _ in range(2)]
     rank.put(TIME, piece)
-    assert ends.news() == ["flush"] and withdraw(given)
-    sent = ends.outer.recv(len(piece)) + ends.lane.allow_sending(False)
-    assert sent == frame(bundle(), _apply.combine(program, [piece]))
+    assert not ends.news() and all(map(withdraw, given))
+    return 2 * frame(bundle(), _apply.combine(program, [piece]))
+
+
+def test_it_finishes_the_frames_that_the_socket_had_no_room_for(ends):
+    frames, sent = two_large_bundles(ends), b""
+    while is_readable(ends.outer):
+        sent += ends.outer.recv(len(frames))
+        assert not ends.news()
+    assert sent == frames
+
+
+def test_python_gets_the_unsent_bytes_before_it_sends_anything_itself(ends):
+    frames = two_large_bundles(ends)
+    sent = ends.outer.recv(len(frames))
+    ends.news()
+    rest = ends.lane.allow_sending(False)
+    while not ends.news() and is_readable(ends.outer):
+        sent += ends.outer.recv(len(frames))
+    assert rest and sent + rest == frames
+
+
+def test_python_is_told_when_the_unsent_bytes_meet_an_error(ends):
+    two_large_bundles(ends)
+    ends.outer.close()
+    assert ends.news() == ["flush"] and ends.lane.allow_sending(False)
 
 
 def test_only_a_rank_s_second_ring_or_another_message_wakes_python(ends):

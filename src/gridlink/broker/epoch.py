@@ -33,6 +33,7 @@ _READ_PATIENCE = 5.0
 """Seconds for which a blob's reads fail before the shard is copied anew from the partner."""
 ALONE, SHARED = 16 << 20, 1 << 20
 """The most bytes that a turn computes on: where the broker has one core, and several."""
+_COMPUTING = "compute", "fold"
 BLOBS_A_TURN = 2048
 """A broker whose turn is long sends no heartbeats, and passes for dead."""
 
@@ -141,8 +142,8 @@ class ShardEpoch:
             return
         readers = [self.store.reader(blob) for blob in blobs]
         size = sum(inf if blob.data is None else blob.size for blob in blobs)
-        where = "turn" if pool == "compute" and 0 < size <= self.brief else pool
-        end = self.computations.begin() if where == "compute" else int
+        where = "turn" if pool in _COMPUTING and 0 < size <= self.brief else pool
+        end = self.computations.begin() if where in _COMPUTING else int
 
         def finished(result: T) -> None:
             end()

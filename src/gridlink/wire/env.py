@@ -12,8 +12,9 @@ from gridlink.wire.messages import Message
 from gridlink.wire.segment import Segment
 
 T = TypeVar("T")
-Pool = Literal["turn", "compute", "plan", "disk", "store"]
-"""Where a job runs. One that is for a "turn" is too short to be worth handing to a thread."""
+Pool = Literal["turn", "compute", "fold", "plan", "disk", "store"]
+"""Where a job runs. One that is for a "turn" is too short to be worth handing to a thread. Folds
+have their own few threads, so that no bundle queues behind them."""
 
 
 class Peer(Protocol):

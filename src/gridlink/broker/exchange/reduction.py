@@ -122,7 +122,7 @@ class TimeReducer:
 
         self._busy.add(name)
         blobs = [*pieces, *grafts.values(), *([total] if total else [])]
-        self._epoch.compute("compute", blobs, job, lambda b: finish(Blob.of(memory, b)), failed)
+        self._epoch.compute("fold", blobs, job, lambda b: finish(Blob.of(memory, b)), failed)
 
 
 def _batch(coupling: Coupling, feed: Retention, rank: int) -> list[int]:

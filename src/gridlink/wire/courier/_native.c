@@ -110,7 +110,7 @@ static int step(Courier *self, int timeout) {
     long closed = self->closed;
     int count = epoll_wait(self->epoll, events, MOST_EVENTS, timeout);
     LOCKED(self) { /* If a lane has closed meanwhile, the next step finds the others again. */
-        for (int k = 0; k < count && closed == self->closed; k++) read_lane(events[k].data.ptr);
+        for (int k = 0; k < count && closed == self->closed; k++) serve_lane(events[k].data.ptr, events[k].events);
         send_due(self);
     }
     return count;

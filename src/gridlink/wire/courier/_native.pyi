@@ -21,7 +21,7 @@ def lend(lane: Item, doorbell: bytes | None, /) -> None:
     """Raises the error with which the lane came back. With None, it does no more than that."""
 
 def allow_sending(lane: Item, allowed: bool, /) -> bytes:
-    """Gives the rest of any frame that has been sent in part."""
+    """Gives what the socket has had no room for."""
 
 def landing(
     courier: Item,

@@ -23,6 +23,9 @@ Item = object
 """What the courier has been given. It is withdrawn, at the latest, when nothing refers to it."""
 Action = Callable[[], object]
 _RUNG, _RETURNED, _UNSENT, _KINDS = 1, 2, 4, 16
+MOST_BYTES = 64 << 20
+"""The most that the courier reads for one bundle, or lands for one read. It has one thread, and
+the broker's turns may have to wait for its step."""
 _HEADER = struct.Struct("<I24x")
 
 encode = msgspec.msgpack.Encoder().encode
@@ -85,7 +88,7 @@ class Lane:
         self._rung: Action = int
         self.is_lent = self.sends = False
         self.allow_sending = partial(_native.allow_sending, self.item)
-        """Gives the rest of any frame that the courier has sent in part."""
+        """Gives the bytes that the courier has yet to send, which must go first."""
 
     @property
     def is_wanted(self) -> bool:

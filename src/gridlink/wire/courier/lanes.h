@@ -1,4 +1,4 @@
-/* Reading borrowed sockets: doorbells, and bundles that have a place to land. */
+/* Borrowed sockets: reading doorbells and bundles that have a place to land, and sending frames. */
 
 enum { PEEK = 1024, PENDING = 1, READY = 2, STATE = 3 };
 
@@ -15,12 +15,22 @@ typedef struct {
 typedef struct {
     Item item;
     int socket, awaited, error;
+    uint32_t events; /* for which the socket is watched */
     bool may_send;
-    char doorbell[PEEK], *rest; /* of a frame that the socket has taken in part */
-    size_t doorbell_size, rest_size, lacking, sender;
+    char doorbell[PEEK], *rest; /* of the frames that the socket has had no room for */
+    size_t doorbell_size, rest_size, rest_sent, lacking, sender;
     Header header; /* of the bundle that is being read */
     Landing *landing; /* NULL if that is no longer wanted */
 } Lane;
+
+/* False if the kernel refuses. A socket that is watched for nothing leaves the set, or a hang-up would make it spin. */
+static bool watch_socket(Lane *lane, uint32_t event, bool wanted) {
+    uint32_t events = wanted ? lane->events | event : lane->events & ~event;
+    int change = !events ? EPOLL_CTL_DEL : lane->events ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
+    if (events != lane->events && epoll_ctl(lane->item.courier->epoll, change, lane->socket, &(struct epoll_event){events, {lane}}))
+        return false;
+    return lane->events = events, true;
+}
 
 static int64_t *words_of(PyArrayObject *array) { return PyArray_DATA(array); }
 
@@ -108,14 +118,51 @@ static void read_lane(Lane *lane) {
         if (front <= count) find_place(lane, (Text){seen + sizeof(Header), seen + front}, le64toh(lane->header.size));
     }
     if (lane->lacking && (lane->error = ECONNRESET, read_bundle(lane, front))) return;
-    epoll_ctl(lane->item.courier->epoll, EPOLL_CTL_DEL, lane->socket, NULL);
+    watch_socket(lane, EPOLLIN, false);
     tell(&lane->item, RETURNED);
+}
+
+static void drop_rest(Lane *lane) {
+    free(lane->rest), lane->rest = NULL, lane->rest_size = lane->rest_sent = 0;
+    watch_socket(lane, EPOLLOUT, false);
+}
+
+/* Python takes the rest, and meets any error itself. */
+static void stop_sending(Lane *lane) {
+    watch_socket(lane, EPOLLOUT, false);
+    lane->may_send = false, tell(&lane->item, UNSENT);
+}
+
+static void send_rest(Lane *lane) {
+    ssize_t sent = send(lane->socket, lane->rest + lane->rest_sent, lane->rest_size - lane->rest_sent, MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (sent < 0 && errno != EAGAIN) stop_sending(lane);
+    else if ((lane->rest_sent += Py_MAX(sent, 0)) == lane->rest_size) drop_rest(lane);
+}
+
+/* Keeps what the socket has no room for. False if nothing of the frame is sent or kept. */
+static bool send_frame(Lane *lane, const char *frame, size_t size) {
+    if (!lane->may_send) return false;
+    ssize_t sent = lane->rest ? 0 : send(lane->socket, frame, size, MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (sent == (ssize_t)size || (sent < 0 && errno != EAGAIN)) return sent > 0;
+    size_t earlier = lane->rest_size - lane->rest_sent, left = size - (sent = Py_MAX(sent, 0));
+    char *rest = malloc(earlier + left);
+    if (!rest) return sent && (shutdown(lane->socket, SHUT_RDWR), true);
+    if (earlier) memcpy(rest, lane->rest + lane->rest_sent, earlier);
+    memcpy(rest + earlier, frame + sent, left);
+    free(lane->rest), lane->rest = rest, lane->rest_size = earlier + left, lane->rest_sent = 0;
+    if (!watch_socket(lane, EPOLLOUT, true)) stop_sending(lane);
+    return true;
+}
+
+/* Python may have taken the lane's reading or its rest since the event. */
+static void serve_lane(Lane *lane, uint32_t events) {
+    if (events != EPOLLIN && lane->events & EPOLLOUT) send_rest(lane);
+    if (events != EPOLLOUT && lane->events & EPOLLIN) read_lane(lane);
 }
 
 static void forget_lane(Item *item) {
     Lane *lane = (Lane *)item;
-    epoll_ctl(item->courier->epoll, EPOLL_CTL_DEL, lane->socket, NULL);
-    free(lane->rest), lane->rest = NULL, lane->may_send = false, item->courier->closed++;
+    watch_socket(lane, EPOLLIN, false), drop_rest(lane), lane->may_send = false, item->courier->closed++;
 }
 
 static void forget_landing(Item *item) {
@@ -135,9 +182,9 @@ FUNCTION(lend) {
     Py_ssize_t size;
     if (!PyArg_ParseTuple(args, "O&z#", item_in, &lane, &doorbell, &size)) return NULL;
     if (doorbell) memcpy(lane->doorbell, doorbell, lane->doorbell_size = size <= PEEK ? size : 0);
-    struct epoll_event event = {EPOLLIN, {lane}};
-    bool failed = (errno = lane->error) || (doorbell && epoll_ctl(lane->item.courier->epoll, EPOLL_CTL_ADD, lane->socket, &event));
-    return failed ? PyErr_SetFromErrno(PyExc_OSError) : Py_NewRef(Py_None);
+    int error = lane->error;
+    if (doorbell && !error) LOCKED(lane->item.courier) error = watch_socket(lane, EPOLLIN, true) ? 0 : errno;
+    return (errno = error) ? PyErr_SetFromErrno(PyExc_OSError) : Py_NewRef(Py_None);
 }
 
 FUNCTION(allow_sending) {
@@ -145,8 +192,8 @@ FUNCTION(allow_sending) {
     int allowed;
     PyObject *rest = NULL;
     if (PyArg_ParseTuple(args, "O&p", item_in, &lane, &allowed)) LOCKED(lane->item.courier)
-        if ((rest = PyBytes_FromStringAndSize(lane->rest, lane->rest ? lane->rest_size : 0)))
-            free(lane->rest), lane->rest = NULL, lane->may_send = allowed && lane->item.link.next;
+        if ((rest = PyBytes_FromStringAndSize(lane->rest ? lane->rest + lane->rest_sent : "", lane->rest_size - lane->rest_sent)))
+            drop_rest(lane), lane->may_send = allowed && lane->item.link.next;
     return rest;
 }
 

@@ -132,27 +132,23 @@ static bool send_bundle(Order *order) {
     spell(xxh3.whole(order->body, order->size), header.digest);
     char *frame = memcpy(order->body - length - sizeof header, &header, sizeof header);
     memcpy(frame + sizeof header, PyBytes_AS_STRING(order->text), length);
-    ssize_t sent = lane->may_send ? send(lane->socket, frame, size, MSG_NOSIGNAL | MSG_DONTWAIT) : 0;
-    if (sent <= 0 || !(lane->rest_size = size - sent)) return sent > 0;
-    if ((lane->rest = malloc(lane->rest_size))) memcpy(lane->rest, frame + sent, lane->rest_size);
-    else shutdown(lane->socket, SHUT_RDWR);
-    return lane->may_send = false, tell(&lane->item, UNSENT), true;
+    return send_frame(lane, frame, size);
 }
 
 /* The bundles of one step are packed together, as they read the same pieces. Python gets those that fail. */
 static void send_due(Courier *self) {
-    enum { MOST_JOBS = 512 };
+    enum { MOST_JOBS = 512, MOST_BYTES = 16 << 20 }; /* packed before any is sent */
     Job jobs[MOST_JOBS];
     for (bool more = true; more;) {
         Arena arena = {0};
         Link due = {&due, &due};
-        size_t count = more = 0;
+        size_t count = more = 0, bytes = 0;
         EACH(Order, order, self->orders) {
             if (!is_due(order)) continue;
-            if ((more = count && count + order->parts > MOST_JOBS)) break;
+            if ((more = count && (count + order->parts > MOST_JOBS || bytes > MOST_BYTES))) break;
             unlist(&order->item.link);
             if (order->lane && order->lane->may_send && order->parts <= MOST_JOBS && prepare(&arena, order, jobs + count))
-                enlist(&due, &order->item.link), count += order->parts;
+                enlist(&due, &order->item.link), count += order->parts, bytes += order->size;
             else tell(&order->item, DUE);
         }
         take_turns(jobs, count);
