@@ -1,6 +1,9 @@
+import compileall
 import os
+import re
 import signal
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 from hypothesis import settings
@@ -17,6 +20,17 @@ pytest.register_assert_rewrite("tests.harness", "tests.support")
 # Hypothesis would otherwise also draw on the constants of whichever modules a worker has imported.
 settings.load_profile("ci")
 providers._get_local_constants = providers.Constants
+
+
+def pytest_configure(config):
+    """Compile what the tests' processes import, as an installation would.
+
+    Where PYTHONDONTWRITEBYTECODE is set, each of them would otherwise compile it for itself.
+    """
+    if not hasattr(config, "workerinput"):
+        root = Path(__file__).parents[1]
+        for folder in "src", "benchmarks", "tests":
+            compileall.compile_dir(root / folder, rx=re.compile(r"/test_\w+\.py$"), quiet=2)
 
 
 @pytest.fixture

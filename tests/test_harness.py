@@ -1,4 +1,4 @@
-"""No test leaves something that could hang a later one, and a hang says what it was waiting for."""
+"""No test disturbs another, and a hang says what it was waiting for."""
 
 import os
 import socket
@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from tests.harness import wait_until
+from tests.support import ports
 from tests.support.launch.runs import coupled
 
 TWO_TESTS = """
@@ -56,3 +57,12 @@ def test_a_hang_shows_the_output_the_children_and_the_callers(start_run):
     (note,) = hang.value.__notes__
     assert "'sleep 600'" in note and f"port {port} is connected to {os.getpid()} " in note
     assert note.endswith(process.output)
+
+
+def test_a_free_port_is_given_to_nobody_else(monkeypatch):
+    port = ports.free_port()
+    assert port + 1 < ports.first_ephemeral_port()
+    monkeypatch.setattr(ports, "_LOWEST", port)
+    monkeypatch.setattr(ports, "first_ephemeral_port", lambda: port + 2)
+    with pytest.raises(OSError, match="No port is free"):
+        ports.free_port()

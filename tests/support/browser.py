@@ -2,7 +2,6 @@
 
 import re
 import shutil
-import socket
 from pathlib import Path
 from urllib.request import Request, urlopen
 
@@ -36,11 +35,6 @@ def await_guest(run, viewer):
         return any(r.pid == viewer.pid and r.state == "waiting" for r in run.status().ranks)
 
     wait_until(joined)
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def ask(address, key, path):

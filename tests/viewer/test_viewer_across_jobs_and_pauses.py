@@ -11,12 +11,12 @@ from tests.support.browser import (
     await_guest,
     expect,
     figures,
-    free_port,
     start_guest,
     start_viewer,
     visit,
 )
 from tests.support.edits.editing import edit
+from tests.support.ports import free_port
 from tests.support.viewer import AIR, GRID, VIEWER, put, with_nan
 
 FREEZES = """

@@ -24,13 +24,13 @@ from tests.support.browser import (
     await_guest,
     expect,
     figures,
-    free_port,
     point_at,
     start_guest,
     start_viewer,
     visit,
 )
 from tests.support.edits.editing import edit
+from tests.support.ports import free_port
 
 PATIENT = OCEAN + '[timeouts]\nlost = "1h"\n'
 """No dead guest is dropped within a test."""

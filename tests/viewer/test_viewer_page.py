@@ -14,12 +14,12 @@ from tests.support.browser import (
     ask,
     expect,
     figures,
-    free_port,
     point_at,
     start_guest,
     start_viewer,
     visit,
 )
+from tests.support.ports import free_port
 
 LONG = ["surface_downward_eastward_stress_on_ice", "surface_downward_northward_stress_on_ice"]
 AIR = f"""

@@ -10,6 +10,7 @@ import pytest
 from tests.harness import wait_until
 from tests.support.archive.ocean import OCEAN
 from tests.support.browser import ask, expect, start_viewer, visit
+from tests.support.ports import free_port
 
 
 class Impostor(BaseHTTPRequestHandler):
@@ -22,7 +23,7 @@ class Impostor(BaseHTTPRequestHandler):
 
 def test_that_listener_learns_nothing_of_use_and_cannot_replace_the_page(start_run, page):
     run = start_run(OCEAN)
-    viewer, place = start_viewer(run, "--grid", "12x6")
+    viewer, place = start_viewer(run, "--grid", "12x6", "--port", free_port())
     visit(page, place)
     expect(page.locator("#app")).to_be_visible()
     viewer.kill()

@@ -5,7 +5,6 @@ import json
 import logging
 import random
 import shutil
-import socket
 import subprocess
 import sys
 import time
@@ -33,17 +32,11 @@ def etcd_or_skip():
 
 
 def free_address():
-    """A loopback host of its own, and a port below those that the kernel hands out."""
-    chance = random.SystemRandom()
-    while True:
-        host = f"127.{chance.randint(1, 254)}.{chance.randint(1, 254)}.{chance.randint(1, 254)}"
-        port = chance.randrange(20000, 30000)
-        with (
-            contextlib.suppress(OSError),
-            socket.create_server((host, port)),
-            socket.create_server((host, port + 1)),
-        ):
-            return f"{host}:{port}"
+    """A loopback host of its own, with a port and the next."""
+    from tests.support.ports import free_port  # A seed runs this file without `tests` on its path.
+
+    host = ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
+    return f"127.{host}:{free_port()}"
 
 
 def eventually(call, patience=90):

@@ -1,13 +1,11 @@
 """Run files for `model.py`, and machines with a folder and a loopback address each."""
 
-import random
 import shlex
-import socket
-from contextlib import ExitStack, suppress
 from hashlib import sha256
 from pathlib import Path
 
 from tests.harness import gridlink_command
+from tests.support.ports import free_port
 
 MODEL = f"python {shlex.quote(str(Path(__file__).with_name('model.py')))}"
 STEPS = 12
@@ -16,21 +14,9 @@ HOSTS = [f"127.0.0.{n}" for n in range(1, 65)]
 
 
 def free_seeds():
-    """Each seed needs its port and the next, below those that the kernel gives to connections.
-
-    The ports are unbound while a seed starts or is dead. So a socket's name keeps other tests from
-    drawing them, until this process ends.
-    """
-    while True:
-        with suppress(OSError), ExitStack() as held:
-            port = random.SystemRandom().randrange(10000, 20000, 2)
-            for host in HOSTS[:3]:
-                for number in (port, port + 1):
-                    held.enter_context(socket.create_server((host, number)))
-            claim = held.enter_context(socket.socket(socket.AF_UNIX))
-            claim.bind(f"\0gridlink-test-seeds-{port}")
-            claim.detach()
-            return ",".join(f"{host}:{port}" for host in HOSTS[:3])
+    """Three addresses for `--seeds`. Each seed needs its port and the next."""
+    port = free_port()
+    return ",".join(f"{host}:{port}" for host in HOSTS[:3])
 
 
 def token_file(run):
