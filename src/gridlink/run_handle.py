@@ -38,6 +38,7 @@ from gridlink.launch.edits.past_guests import guest_inputs, recent_guest_inputs
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.past import past_of
 from gridlink.launch.supervision import notice, staying
+from gridlink.launch.unsaved_at_stop import unsaved_at_stop
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.upgrade.archive_drafts import StoredDrafts
 from gridlink.upgrade.grids import Reading, deferring_refusals, readings
@@ -200,12 +201,12 @@ class RunHandle:
             return set(noted)
         return {each.name for each in self.last_status().components if each.detached}
 
-    def last_unsaved(self) -> dict[str, int]:
-        """By "component.output", the first put not saved, if a job of shares dropped a guest.
+    def unsaved_at_stop(self, link: Link) -> dict[str, int] | None:
+        """By "component.output", the first put not saved at the stop that ended `link`'s job.
 
-        Unlike the last status, every machine keeps it.
+        None if this machine has no record of that stop.
         """
-        return stop_note.read(self._folder).unsaved
+        return unsaved_at_stop(self._folder, link)
 
     def stored_rewinds(self) -> tuple[int, ...]:
         """A stopped run's, which `last_status` may lack. Empty if the folder has no records."""

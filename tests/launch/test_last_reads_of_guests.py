@@ -1,5 +1,6 @@
 """A stop drops the guests, so a job lets them read what its models have put."""
 
+import sys
 from contextlib import suppress
 from itertools import count
 
@@ -28,6 +29,29 @@ with gridlink.join(name, grid=gridlink.Grid.rectilinear([0, 1], [0, 1]), cells=c
     once("joined"), until("attached")
     for t in () if rank else link.times(10):
         link.put("out", t, {"x": [float(t)]})
+"""
+FAILING_OCEAN = """
+with join() as link:
+    once("joined"), until("attached")
+    for t in 0, 10:
+        link.put("out", t, {"x": [float(t)]})
+    until("fail")
+    raise SystemExit(3)
+"""
+LATE_ARCHIVER = """
+import pathlib, sys, time
+import gridlink
+from gridlink.cli.main import main
+
+def next_time(link, name, ask=gridlink.Link.next_time):
+    pathlib.Path("attached").touch()
+    while not pathlib.Path("stopped").exists():
+        time.sleep(0.05)
+    return ask(link, name)
+
+gridlink.Link.next_time = next_time
+sys.argv[1:] = "archive", "--every", "10s", "--reduce", "instant"
+sys.exit(main())
 """
 WAITING = "Waiting for the last reads of notebook"
 
@@ -175,6 +199,44 @@ def test_so_it_does_on_a_machine_that_keeps_no_last_status(start_run, is_frozen)
         archiver.resume()
     assert archiver.wait() == is_frozen, archiver.output
     assert ("the archive lacks that read" in archiver.output) == is_frozen
+
+
+@pytest.mark.parametrize("is_frozen", [True, False])
+def test_so_it_does_after_a_job_of_shares_that_failed(start_run, is_frozen):
+    etcd_or_skip()
+    run, seeds = lone_ocean(start_run, "run.end = 80"), free_seeds()
+    write(run, ocean=FAILING_OCEAN)
+    machines = [start_machine(run, seeds, i, f"{i}/4", "--restarts", "0") for i in range(4)]
+    wait_until((run.path / "joined").exists)
+    folder = run.path / "disk1"
+    wait_until(lambda: cli("status", "--dir", folder).returncode == 0)
+    options = "--dir", folder, "--every", "10s", "--reduce", "instant"
+    archiver, handle = run.start(gridlink_command("archive", *options)), gridlink.RunHandle(folder)
+
+    def waits_at(t):
+        ranks = (r for r in handle.status(60).ranks if "guest" in r.component)
+        return any(r.call.startswith("get") and t in r.inputs.values() for r in ranks)
+
+    wait_until(lambda: waits_at(0))
+    if is_frozen:
+        archiver.pause()
+    (run.path / "attached").touch()
+    wait_until(lambda: is_frozen or waits_at(20))
+    (run.path / "fail").touch()
+    assert all(machine.wait() for machine in machines)
+    if is_frozen:
+        archiver.resume()
+    assert archiver.wait() == is_frozen, archiver.output
+    assert ("lacks that read and any later ones." in archiver.output) == is_frozen
+
+
+def test_so_it_does_if_the_stop_comes_before_its_first_get(start_run):
+    command = job(run := lone_ocean(start_run, "run.end = 20\ntimeouts.lost = 8"))
+    wait_until((run.path / "joined").exists)
+    archiver = run.start([sys.executable, "-c", LATE_ARCHIVER])
+    assert "guest_archiver is dropped" in command.result()
+    (run.path / "stopped").touch()
+    assert archiver.wait() == 1 and "the archive lacks that read" in archiver.output
 
 
 def test_no_job_waits_for_a_mean_that_it_has_not_completed(start_run):

@@ -74,7 +74,6 @@ def stop(
     keep_status: bool = True,
     failed: str = "",
     finished: bool = False,
-    unsaved: dict[str, int] | None = None,
 ) -> None:
     """Have every broker write what it holds to disk and exit. `failed` is the machine to blame.
 
@@ -90,7 +89,7 @@ def stop(
             own = folder.manifest().run.components.keys()
             needed = own - {each.name for each in last.components if each.detached}
             cut_short |= any(r.component in needed and r.state != "closed" for r in last.ranks)
-    request, look = m.Stop(1, failed, finished, cut_short, unsaved or {}), timeout / 3
+    request, look = m.Stop(1, failed, finished, cut_short), timeout / 3
     _ask(folder, request, look, via, lambda: _at_work(folder, timeout - look, via))
 
 

@@ -68,6 +68,8 @@ class Stopping:
         self._asked: set[tuple[Broker, str, int]] = set()
         self._flushed: dict[tuple[int, str], LogIndex] = {}
         """What each life is known to have on disk of each shard."""
+        self._unsaved: dict[str, dict[str, int]] = {}
+        """By shard, what its last report had for `RunRecord.unsaved`."""
         self._voters: set[int] = set()
         """The lives that have been seen to vote. One slow answer of etcd's takes no record away."""
         self.untold: set[str] = set()
@@ -95,6 +97,7 @@ class Stopping:
 
     def flushed(self, broker: Broker, flushed: m.Flushed) -> None:
         self._flushed[broker.holder.life, flushed.shard] = flushed.log_index
+        self._unsaved[flushed.shard] = flushed.unsaved
         self._brokers.changed = True
 
     def prepare(self) -> None:
@@ -113,9 +116,15 @@ class Stopping:
             return
         request = self.request
         run = replace(view.run, stopping=True, failed=request.failed, finished=request.finished)
-        run = replace(run, cut_short=request.cut_short, unsaved=request.unsaved)
+        run = replace(run, cut_short=request.cut_short, unsaved=self._first_unsaved())
         self._publish("run", replace(run, lost=self._lost, job=None))
         brokers.changed = True
+
+    def _first_unsaved(self) -> dict[str, int]:
+        found: dict[str, int] = {}
+        for unsaved in self._unsaved.values():
+            found |= {key: min(t, found.get(key, t)) for key, t in unsaved.items()}
+        return found
 
     def finish(self) -> None:
         """Record how far each shard got, unless brokers are still writing."""

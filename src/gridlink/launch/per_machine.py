@@ -498,7 +498,6 @@ class PerMachineLauncher(Launcher):
             keep_status=keep_status,
             failed=failed,
             finished=finished,
-            unsaved=self._last_reads.unsaved(),
         )
         self.await_stop()
 

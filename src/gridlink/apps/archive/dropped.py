@@ -3,40 +3,28 @@
 from collections.abc import Mapping
 
 from gridlink import Link, RunHandle
-from gridlink.errors import ConfigError, DataLost
+from gridlink.errors import DataLost
 from gridlink.spec import Coupling
 
 
-def require_saved_reads(handle: RunHandle, link: Link, due: Mapping[str, int]) -> None:
-    """Raise `DataLost` if the stopped run had saved the puts of one of these reads, by input."""
-    unsaved = handle.last_unsaved() or _unsaved_by_status(handle, link)
-    for name, t in due.items():
-        if all(_was_saved(unsaved, part, t) for part in link.couplings[name].each_part()):
+def require_saved_reads(handle: RunHandle, link: Link, due: Mapping[str, int] | None) -> None:
+    """Raise `DataLost` unless the stopped run is known not to have saved these reads' puts.
+
+    `due` is None if the stop came before the guest had learnt where it goes on.
+    """
+    reads = {name: c.first for name, c in link.couplings.items()} if due is None else due
+    unsaved = handle.unsaved_at_stop(link) if reads else {}
+    for name, t in reads.items():
+        if all(_may_be_saved(unsaved, part, t) for part in link.couplings[name].each_part()):
+            read = f"its next read of {name}" if due is None else f"{name} at t={t}"
+            doubt = ", if its puts were saved" * (unsaved is None or due is None)
             raise DataLost(
-                f"The run stopped before this guest had archived {name} at t={t}, so the archive "
-                "lacks that read and any later ones. A rewind to an earlier cut has them put "
-                "again. A job always waits for an archiver that is a component of its run file."
+                f"The run stopped before this guest had archived {read}, so the archive "
+                f"lacks that read and any later ones{doubt}. A rewind to an earlier cut has them "
+                "put again. A job always waits for an archiver that is a component of its run file."
             )
 
 
-def _unsaved_by_status(handle: RunHandle, link: Link) -> dict[str, int]:
-    """By "component.output", the first put that the run's last status does not show as saved."""
-    try:
-        status = handle.last_status()
-    except ConfigError:  # The stop has left none on this machine.
-        return {}
-    if status.rewinds != link.rewinds:  # An earlier job has left it, and its steps are forgotten.
-        return {}
-    unsaved: dict[str, int] = {}
-    for rank in status.ranks:
-        is_busy = rank.state != "closed" or rank.time is not None  # Or nobody needed its puts.
-        spec = link.run.components.get(rank.component)
-        for output in spec.outputs if spec and is_busy else ():
-            key, t = f"{rank.component}.{output}", rank.outputs.get(output, 0)
-            unsaved[key] = min(t, unsaved.get(key, t))
-    return unsaved
-
-
-def _was_saved(unsaved: Mapping[str, int], part: Coupling, t: int) -> bool:
-    first = unsaved.get(f"{part.producer}.{part.input.output}", 0)
-    return part.exists(t) and part.window(t)[1] < first
+def _may_be_saved(unsaved: Mapping[str, int] | None, part: Coupling, t: int) -> bool:
+    key = f"{part.producer}.{part.input.output}"
+    return part.exists(t) and (unsaved is None or part.window(t)[1] < unsaved.get(key, 0))

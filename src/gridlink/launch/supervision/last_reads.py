@@ -53,10 +53,6 @@ class LastReads:
         self._next_look = self._clock.now() + max(_REST, self._clock.now() - now)
         return True
 
-    def unsaved(self) -> dict[str, int]:
-        """If a guest has reads left, the first put that is not saved, by "component.output"."""
-        return {".".join(key): t for key, t in self._unsaved.items() if self._unread}
-
     def _look(self) -> set[tuple[str, int, int]] | None:
         if (view := self._survey.records()) is None:
             return None

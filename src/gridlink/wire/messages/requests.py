@@ -290,8 +290,6 @@ class Stop(Command):
     """All the run's ranks have finished."""
     cut_short: bool = False
     """Some rank is known not to have closed."""
-    unsaved: dict[str, int] = {}
-    """For `RunRecord.unsaved`."""
 
 
 class GetProgress(Request):
