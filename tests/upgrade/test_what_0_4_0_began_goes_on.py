@@ -137,6 +137,15 @@ def test_a_refused_reader_does_not_get_further_by_starting_again(run):
         np.testing.assert_allclose(link.get("in", 2, timeout=60)["x"].filled(0), 2)
 
 
+def test_nor_by_making_its_first_get_after_new_puts(run):
+    with run.join("sun", grid=globe(8, 4)) as sun:
+        sun.put("out", 2, {"x": np.full((4, 8), 2.0)})
+    with run.join("land", grid=gridlink.Grid.rectilinear(*PAST_A_TURN)) as link:
+        link.get("in", 1, timeout=60)
+        with pytest.raises(gridlink.ConfigError, match="--keep-old-grid"):
+            link.get("in", 2, timeout=60)
+
+
 def test_edges_past_a_turn_go_on_after_a_gain(run):
     read_air(run, [1, 2]), run.down()
     text = run.file.read_text()

@@ -73,16 +73,16 @@ class OldGridLimit:
 
     @cached_property
     def _first_unsaved(self) -> dict[str, int]:
-        """By output, the first put that any rank lacked when a reader of the run first checked.
+        """By output, the first put that any rank lacked when this release took the run over.
 
-        That is recorded, since producers go on, and each restart would otherwise read further.
+        That is recorded, since an edit would otherwise let the reader go further.
         """
         from gridlink.client import admin
 
         found: dict[str, int] = {}
         for rank in admin.status(self._folder, self._session.patience).ranks:
-            for output, time in rank.outputs.items():
-                key = f"{rank.component}.{output}"
+            for output in rank.outputs:
+                key, time = f"{rank.component}.{output}", rank.inherited.get(output, 0)
                 found[key] = min(time, found.get(key, time))
         file, recorded = self._folder.path / _LIMITS, {}
         with suppress(OSError, msgspec.DecodeError):

@@ -96,6 +96,8 @@ class RankReport(Struct, array_like=True):
     """By output, the first put that is not served until the component's ranks have vouched."""
     unvouched: dict[str, int] = {}
     """By output, the first saved put for which its present life has yet to vouch."""
+    inherited: dict[str, int] = {}
+    """As in `RankStatus`."""
 
     @property
     def waits(self) -> list[Wait]:

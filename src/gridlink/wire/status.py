@@ -74,6 +74,8 @@ class RankStatus(Struct, kw_only=True):
     """The name of the error on which its last life left, if it said."""
     time: int | None = None
     """Of its last put or get."""
+    inherited: dict[str, int] = {}
+    """By output, the first put made since the run's last upgrade or edit, unless that is 0."""
     one_copy: dict[str, tuple[int, int]] = {}
     """By output, the times of the first and the last put that a new holder has yet to copy."""
     away: float = 0.0

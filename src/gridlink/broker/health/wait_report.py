@@ -63,6 +63,7 @@ def report(
             found.uncommitted = {
                 n: t for n, t in found.outputs.items() if (component, rank, n) in unsure
             }
+            found.inherited = {n: s.inherited for n, s in member.streams.items() if s.inherited}
             found.withheld = {
                 name: stream.withheld_from
                 for name, stream in member.streams.items()

@@ -144,6 +144,7 @@ def _rank(
         ended=report.ended,
         parting=report.exit_cause.kind if report.exit_cause else "",
         time=report.time,
+        inherited=report.inherited,
         one_copy=report.one_copy,
         away=report.away or 0.0,
         is_old=report.is_old,
