@@ -134,3 +134,32 @@ def test_ranks_that_restart_on_a_new_machine_reuse_their_plans(delivery, home):
 @pytest.mark.parametrize("seed", range(12))
 def test_random_sickness(seed):
     sickness.simulate(seed)
+
+
+def overload(world, seconds, rate=5e5):
+    """Whichever machine holds the ocean's far copy is slow for as long as it does."""
+    over = world.trouble("an overloading shard")
+    for _ in range(int(seconds / 0.2)):
+        world.network.rates[machine := world.machine(far_holder(world))] = rate
+        sleep(0.2)
+        del world.network.rates[machine]
+    over()
+
+
+def busy(world):
+    return [broker.name for broker in admin.status(world.folder).brokers if broker.is_busy]
+
+
+def test_a_shard_that_slows_each_of_its_holders_is_not_chased_round_the_cluster():
+    def story(world):
+        after(world, OCEAN, "put", 5)
+        overload(world, 40)
+        before = epochs(world)
+        overload(world, 80)
+        assert epochs(world) == before
+        assert (busy(world), slow(world)) == ([HOME], {})
+        far = far_holder(world)
+        sickness.slow_links(world, [world.machine(far)], 30, rate=3e4)
+        expect(lambda: far_holder(world) != far, 25)
+
+    play(one_way(steps=500, pace=0.3, hiccups=0, brokers=12), story)

@@ -130,6 +130,8 @@ class Membership:
         self.shunned: set[int] = set()
         """The lives that get no more shards, since their disks failed as the run was stopping."""
         self.slow = {name: record.slow for name, record in self.known.items() if record.slow}
+        self.busy: set[str] = set()
+        """The shards that slow whichever broker holds them."""
         self.cramped: dict[str, int] = {}
         """The machines with no room for others' copies, and how much of it they would need."""
         self._unreachable: dict[int, int] = {}

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import chain, islice
 
+from gridlink.cluster.busy_shards import BusyShards
 from gridlink.cluster.disk_comparison import SLOW_SYNC, DiskComparison
 from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
@@ -94,13 +95,15 @@ class SlowMachines:
         """The tick at which each slow machine was last found to be so."""
         self._disk_tests: dict[Broker, int] = {}
         """The tick at which each slow disk was asked to show that it has recovered."""
+        self._busy = BusyShards(lambda: brokers.ticks * TICK)
         self._disks = DiskComparison(brokers, self._disk_judged)
 
     def receive(
         self, broker: Broker, news: m.Lagging | m.DiskLagging | m.TestDiskReply | m.TestSpeedReply
     ) -> None:
         if isinstance(news, m.Lagging):
-            if news.seconds >= self._bars[news.repeated].height:
+            is_usual = self._busy.explains(news.shard, news.seconds)
+            if news.seconds >= self._bars[news.repeated].height and not is_usual:
                 self._lagging[news.shard, news.repeated] = news, self._brokers.ticks
                 self._next()
         elif isinstance(news, m.DiskLagging):
@@ -163,6 +166,7 @@ class SlowMachines:
 
     def tick(self) -> None:
         self._disks.tick()
+        self._brokers.busy = self._busy.names()
         inquiry = self._inquiry
         if inquiry is None:
             self._next()
@@ -257,9 +261,19 @@ class SlowMachines:
             return self._begin(inquiry)
         self._inquiry = None
         for broker in inquiry.suspects:
-            self._name(broker, failed[broker])
+            self._blame(broker, failed[broker], inquiry.cause)
         if not any(broker.holder.name in self._brokers.slow for broker in inquiry.suspects):
             self._acquit(inquiry)
+
+    def _blame(self, broker: Broker, slowness: Slowness, cause: m.Lagging) -> None:
+        """The holder or the shard. A shard never leaves its own broker, so that shows nothing."""
+        name, shard, slow = broker.holder.name, cause.shard, self._brokers.slow
+        if name != shard and self._busy.is_to_blame(shard, cause.seconds, name, slow):
+            log.warning("shard %s slows each broker that holds it, so it stays on %s", shard, name)
+            return
+        self._name(broker, slowness)
+        if name != shard and name in slow:
+            self._busy.note_move(shard, name)
 
     def _acquit(self, inquiry: _Inquiry) -> None:
         self._inquiry = None

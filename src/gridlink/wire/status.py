@@ -42,6 +42,8 @@ class BrokerStatus(Struct, kw_only=True):
     """What is far slower on its machine than on others. It is given no other machine's copies."""
     was_slow: Slowness = ""
     """What last was, in this job."""
+    is_busy: bool = False
+    """Its ranks put so much that any other machine is slowed by holding their copy."""
     drained: bool = False
     """It is down because `gridlink drain` sent it away. Its machine's ranks may go on."""
     awaited: bool = False

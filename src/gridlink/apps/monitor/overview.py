@@ -220,6 +220,12 @@ def _findings(status: Status, causes: Sequence[Cause], exposed: int) -> list[Fin
     if slow := [broker for broker in status.brokers if broker.slow]:
         faults = sum(finding.severity == "fault" for finding in found)
         found.insert(faults, Finding("slow", slow_machine(slow[0]) + _others(slow, "machine")))
+    if busy := [broker for broker in status.brokers if broker.is_busy]:
+        text = (
+            f"The ranks on machine {busy[0].machine} (broker {busy[0].name}) slow each broker that "
+            "holds their copy. Spread them over more machines"
+        )
+        found.append(Finding("slow", text + _others(busy, "machine")))
     if (more := len(causes) - MOST_FINDINGS) > 0:
         found.append(Finding("slow", f"And {counted(more, 'more cause')} of waits."))
     named = {cause.component for cause in causes if cause.kind == "lost"}

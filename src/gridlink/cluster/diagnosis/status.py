@@ -112,6 +112,7 @@ def _broker(brokers: Membership, name: str, coordinator: bool) -> BrokerStatus:
         disk_error=health.disk_error,
         slow=record.slow if broker else "",
         was_slow=record.was_slow,
+        is_busy=name in brokers.busy,
     )
 
 
