@@ -53,7 +53,7 @@ from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import Registration, grid_label, register
 from gridlink.upgrade.lone_seams import refuse_reopened
 from gridlink.util import signals
-from gridlink.util.file_errors import StrictPath
+from gridlink.util.file_errors import StrictPath, outwaiting
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import RunFolder
@@ -79,6 +79,7 @@ def joining_as(role: Literal["archive", "stand-in", "viewer"]) -> Iterator[None]
         _role.reset(token)
 
 
+@outwaiting
 def join(
     component: str,
     rank: int | None = None,
@@ -142,7 +143,7 @@ def join(
         if regions:
             link._first_checks = {n: partial(regions.at_first_get, n) for n in link.couplings}
         if rank == 0:
-            open_own_gate(folder, component)
+            outwaiting(open_own_gate)(folder, component)
         link._gated = frozenset((*spec.outputs, *link.couplings))
         return link
 
@@ -202,6 +203,7 @@ def _as_recorded(
     return None
 
 
+@outwaiting
 def attach(
     name: str,
     inputs: Mapping[str, Mapping[str, Any]],

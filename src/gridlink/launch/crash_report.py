@@ -13,6 +13,16 @@ from gridlink.wire.status import RankStatus, Status
 _SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
 _OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)\))?")
 """Not as a waiting rank logs it of another. The time is that of the call."""
+CONTROLLER_AWAY = (
+    r"(?:Unable to contact slurm controller|Socket timed out|Zero Bytes were|standby mode"
+    r"|Communication \w+ failure|Message \w+ failure|Protocol authentication error"
+    r"|Connection (?:refused|reset|timed out)|Resource temporarily unavailable)"
+)
+"""The words of Slurm's commands for a request that has had no answer."""
+NO_STEP = re.compile(
+    rf"srun: error: Unable to (?:confirm alloc|create step).*(?:{CONTROLLER_AWAY}|Memory required)"
+)
+"""Slurm 22.05 blames the memory if it has not heard from a node, as just after its own restart."""
 _NO_SLURMD = re.compile(
     r"srun: error: Application launch failed: .*(?:[Cc]onnect|timed out|Zero Bytes)"
 )
@@ -55,8 +65,8 @@ class Crash:
 
     @property
     def was_not_launched(self) -> bool:
-        """srun has not reached a node's slurmd, so the model is not at fault."""
-        return _NO_SLURMD.search(self.words) is not None
+        """srun has not reached the controller, or a node's slurmd, so the model is not at fault."""
+        return bool(NO_STEP.search(self.words) or _NO_SLURMD.search(self.words))
 
     @property
     def killer(self) -> signal.Signals | None:

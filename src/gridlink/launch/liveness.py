@@ -1,20 +1,15 @@
 """Proof that a broker has ended, which its silence never is."""
 
 import os
-import re
 import socket
-import subprocess
 from collections.abc import Sequence
+from contextlib import suppress
 
+from gridlink.errors import GridlinkError
 from gridlink.launch import locks
+from gridlink.launch.slurm import controller
 from gridlink.wire import heirs
 from gridlink.wire.folder import BrokerInfo, RunFolder, scheduler_job
-
-_ENDED = re.compile(
-    "BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|TIMEOUT"
-)
-"""Not COMPLETING, in which some of a job's processes may still run."""
-_SQUEUE_SECONDS = 30
 
 
 def ended(folder: RunFolder, cards: Sequence[BrokerInfo]) -> list[BrokerInfo]:
@@ -45,25 +40,8 @@ def _has_ended_here(folder: RunFolder, card: BrokerInfo) -> bool:
 
 
 def _job_has_ended(job: str) -> bool:
-    """Slurm forgets a job some minutes after its end. Any other failure proves nothing."""
-    cluster, _, number = job.rpartition("/")
-    if not number.isdecimal() or job == scheduler_job():
-        return False
-    if cluster != os.environ.get("SLURM_CLUSTER_NAME", ""):
-        return False
-    filters = ("SQUEUE_", "SLURM_CLUSTERS")
-    try:
-        answer = subprocess.run(
-            ["squeue", "--noheader", "--states=all", f"--jobs={number}", "--format=%T"],
-            capture_output=True,
-            text=True,
-            check=False,
-            timeout=_SQUEUE_SECONDS,
-            env={name: value for name, value in os.environ.items() if not name.startswith(filters)},
-        )
-    except (OSError, subprocess.TimeoutExpired):
-        return False
-    if answer.returncode:
-        return "Invalid job id" in answer.stderr
-    states = answer.stdout.split()
-    return bool(states) and all(map(_ENDED.fullmatch, states))
+    """A failure of Slurm's command proves nothing."""
+    if job != scheduler_job() and (number := controller.number_here(job)):
+        with suppress(GridlinkError, OSError):
+            return controller.has_ended(number)
+    return False

@@ -19,6 +19,7 @@ from gridlink.errors import ConfigError
 from gridlink.launch import locks, tasks
 from gridlink.launch.commands import starts
 from gridlink.launch.crash_report import RunFailed
+from gridlink.launch.slurm import controller
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.steps import ComponentSteps
 from gridlink.launch.supervisor import TICK, on_stop_signals
@@ -73,7 +74,8 @@ class MixedRunFile:
         (store := Store(folder.path)).remove()
         store.path.mkdir(parents=True)
         if under_slurm:
-            steps = ComponentSteps(RunSpec(components=self.models), Job(), spares=0).tasks
+            models_alone = RunSpec(components=self.models)
+            steps = controller.outwait(lambda: ComponentSteps(models_alone, Job(), spares=0)).tasks
         else:
             steps = {n: tasks.launcher_task(n, spec.command) for n, spec in self.models.items()}
         statements = {name: self._statement(task, store) for name, task in steps.items()}

@@ -95,6 +95,7 @@ def command(
     from gridlink.launch import supervisor
     from gridlink.launch.crash_report import RunFailed
     from gridlink.launch.launcher import Launcher, LocalLauncher
+    from gridlink.launch.slurm import controller
     from gridlink.launch.slurm.allocation import Allocation
     from gridlink.launch.slurm.job import in_allocation
     from gridlink.launch.supervision import chain
@@ -124,18 +125,13 @@ def command(
     def job(redecompose: bool, remask: bool, repeatable: bool) -> int:
         launcher: Launcher
         if under_slurm:
-            launcher = Allocation(
-                run,
-                place,
-                margin,
-                port,
-                redecompose,
-                spares,
-                network,
-                domains,
-                remask,
-                described.seats,
-            )
+            options = margin, port, redecompose, spares, network, domains, remask, described.seats
+            try:
+                launcher = controller.outwait(lambda: Allocation(run, place, *options), run.stalled)
+            except controller.ControllerAway as error:
+                if described.models:
+                    raise
+                return supervisor.leave_to_next_job(error)
         else:
             launcher = LocalLauncher(run, place, brokers, simulate_machines, redecompose, remask)
         launcher.must_close = list(described.models)

@@ -13,7 +13,6 @@ import subprocess
 import sys
 from collections import Counter
 from collections.abc import Collection, Sequence
-from contextlib import suppress
 from functools import cached_property
 from itertools import groupby
 from typing import NamedTuple
@@ -21,6 +20,8 @@ from typing import NamedTuple
 from gridlink.client.net.discovery import ONE_RANK
 from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch.commands import calls_srun
+from gridlink.launch.slurm import controller
+from gridlink.launch.slurm.controller import ControllerAway, ask, call
 from gridlink.launch.slurm.groups import Group, own_groups, with_options
 from gridlink.launch.tasks import UNBOUND, Task, launcher_task, shell
 from gridlink.wire.folder import scheduler_job
@@ -50,9 +51,12 @@ def in_allocation() -> bool:
         return True
     # A job that was submitted from a step, such as an interactive shell, inherits its variables.
     step = f"--steps={os.environ['SLURM_JOB_ID']}.{os.environ['SLURM_STEP_ID']}"
-    with suppress(GridlinkError, OSError):
-        return _ask("squeue", step, "--format=%i") == ["STEPID"]
-    return False
+    try:
+        return controller.outwait(lambda: ask("squeue", step, "--format=%i")) == ["STEPID"]
+    except ControllerAway:
+        raise
+    except (GridlinkError, OSError):
+        return False
 
 
 def _names_a_step() -> bool:
@@ -94,6 +98,7 @@ class Job:
         """A heterogeneous job gets a line for each component. By id, its own comes first."""
         self._clashing = {*_CLASHING, *(g.variable(n) for g in self.groups for n in _CLASHING)}
         self._srun = "env", *(f"--unset={name}" for name in sorted(self._clashing)), "srun"
+        self._written_off: set[str] = set()
 
     def _add_nodes(self, group: Group) -> None:
         nodes = _hostnames(group.setting("SLURM_JOB_NODELIST"))
@@ -122,17 +127,24 @@ class Job:
 
     def what_is_left(self) -> tuple[float, list[str]]:
         """Seconds, and nodes. A job that is being ended gives its nodes back, and loses none."""
-        words = _ask(*self._squeue, "--format=%T %L %D %N")
+        words = ask(*self._squeue, "--format=%T %L %D %N")
         if not _RUNNING.match(said := " ".join(words)):
             return seconds_left(words[1]), self.nodes
         lefts, counts, nodes = zip(*_RUNNING.findall(said)[: len(self.groups)], strict=True)
         whole = sum(map(int, counts)) == len(self._given)
         return min(map(seconds_left, lefts)), self.nodes if whole else _hostnames(",".join(nodes))
 
+    def unheard(self) -> set[str]:
+        """The nodes that the controller has not heard from, and on which it starts no step."""
+        nodes = f"--nodes={','.join(self.nodes)}"
+        words = ask("sinfo", "--all", "--noheader", "--Node", nodes, "--format=%N %t")
+        states = zip(words[::2], words[1::2], strict=True)
+        return {node for node, state in states if "*" in state or state.startswith("unk")}
+
     def count_requeues(self) -> int:
         """And correct Slurm's variable, which a job inherits from the one that submits it."""
         name = "SLURM_RESTART_COUNT"
-        if name in os.environ and _ask(*self._squeue, "--Format=restartcnt:10")[0] == "0":
+        if name in os.environ and ask(*self._squeue, "--Format=restartcnt:10")[0] == "0":
             del os.environ[name]
         return int(os.environ.get(name, "0"))
 
@@ -140,24 +152,18 @@ class Job:
         """Whether the job on a broker's card is one that runs no more, or this one's last start."""
         if job == scheduler_job():
             return self.count_requeues() > 0
-        cluster, _, number = job.rpartition("/")
-        if not number.isdecimal() or cluster != os.environ.get("SLURM_CLUSTER_NAME", ""):
-            return False
-        try:
-            live = "squeue", "--noheader", "--states=running,suspended,stopped", f"--jobs={number}"
-            return not _ask(*live, answers=False)
-        except GridlinkError:  # Slurm forgets a job some minutes after its end.
-            return True
+        number, live = controller.number_here(job), {"RUNNING", "SUSPENDED", "STOPPED"}
+        return bool(number) and live.isdisjoint(controller.job_states(number))
 
     def first_node(self) -> tuple[str, str]:
         """Its state, and the address of its slurmd."""
         fields = f"--nodes={self.nodes[0]}", "--Format=statelong:40,nodeaddr:260,port:10"
-        state, host, port = _ask("sinfo", "--all", "--noheader", *fields)[:3]
+        state, host, port = ask("sinfo", "--all", "--noheader", *fields)[:3]
         return state, f"{host}:{port}"
 
     def holds_first_node(self) -> bool:
         """A job that ends gives each node back once its slurmd has seen the last process go."""
-        return self.nodes[0] in _hostnames(_ask(*self._squeue, "--format=%N")[0])
+        return self.nodes[0] in _hostnames(ask(*self._squeue, "--format=%N")[0])
 
     def shows_script(self) -> bool:
         """Whether the first node's slurmd lists the batch step. Some sites' never does.
@@ -165,7 +171,7 @@ class Job:
         sstat exits with 0 even if it got no answer, so only its complaints tell of that.
         """
         step = f"--jobs={os.environ['SLURM_JOB_ID']}.batch"
-        answer = _call("sstat", "--noheader", "--pidformat", step)
+        answer = call("sstat", "--noheader", "--pidformat", step)
         if answer.stdout.split():
             return True
         if answer.returncode or not all(map(_NO_SUCH_STEP.search, answer.stderr.splitlines())):
@@ -174,7 +180,7 @@ class Job:
 
     def standing(self) -> Standing:
         fields = "--Format=state:20,batchflag:5,restartcnt:10,requeue:5,reason:40;,exit_code:12"
-        said, _, code = " ".join(_ask(*self._squeue, fields)).partition(";")
+        said, _, code = " ".join(ask(*self._squeue, fields)).partition(";")
         state, batch, restarts, may_requeue, reason = said.split()[:5]
         return Standing(
             is_batch=batch == "1",
@@ -190,31 +196,38 @@ class Job:
         now = self.standing()
         if now.is_batch and now.is_current and (now.is_running or now.has_failed):
             command = ("scontrol", "requeue") if now.may_requeue else ("scancel",)
-            _ask(*command, self._id, answers=False)
+            ask(*command, self._id, answers=False)
 
     def has_gpus(self, group: Group, field: str) -> bool:
-        said = " ".join(_ask(*self._squeue, f"--Format=jobid:20:,tres-per-{field}:200;"))
+        said = " ".join(ask(*self._squeue, f"--Format=jobid:20:,tres-per-{field}:200;"))
         return "gpu" in "".join(said.split(";")[group.number : group.number + 1])
 
     def first_address(self) -> str:
         """By which Slurm reaches the first node, and so can a login node."""
-        return _ask("sinfo", "--all", "--noheader", f"--nodes={self.nodes[0]}", "--format=%o")[0]
+        return ask("sinfo", "--all", "--noheader", f"--nodes={self.nodes[0]}", "--format=%o")[0]
 
-    def signal_steps(self, name: str, signal: str) -> bool:
-        """Reach the ranks themselves, and do not wait for them. False if there is no such step."""
-        words = _ask(*self._squeue, "--steps", "--format=%i %j")
-        steps = [
-            step
-            for step, its_name in zip(words[::2], words[1::2], strict=False)
-            if its_name == name and step.rpartition(".")[2].isdecimal()
-        ]
+    def steps(self) -> dict[str, str]:
+        """Give the name of each step that Slurm lists, by its id."""
+        words = ask(*self._squeue, "--steps", "--format=%i %j", answers=False)
+        pairs = zip(words[::2], words[1::2], strict=False)
+        return {step: name for step, name in pairs if step.rpartition(".")[2].isdecimal()}
+
+    def signal_steps(self, name: str, signal: str, last: bool = False) -> bool:
+        """Signal the ranks themselves, without waiting for them. False if there is no such step.
+
+        Slurm lists a step with a lost node until it has noticed the loss. After their `last`
+        signal, steps no longer count, so that the next one of that name is not taken for them.
+        """
+        steps = {step for step, its in self.steps().items() if its == name} - self._written_off
         if steps:
-            _ask("scancel", "--ctld", f"--signal={signal}", *steps, answers=False)
+            ask("scancel", "--ctld", f"--signal={signal}", *sorted(steps), answers=False)
+        if last:
+            self._written_off |= steps
         return bool(steps)
 
     @cached_property
     def _settings(self) -> str:
-        return " ".join(_ask("scontrol", "show", "config"))
+        return " ".join(ask("scontrol", "show", "config"))
 
     def service(
         self,
@@ -356,8 +369,9 @@ class Job:
             return ""
         nodes = self.nodes_of(self.group_of[self.nodes[0]])
         trial = self._everywhere(nodes, len(nodes), "--mpi=pmix", "true")
-        failed = subprocess.run(trial, stdin=subprocess.DEVNULL, capture_output=True).returncode
-        return "" if failed else "pmix"
+        answer = subprocess.run(trial, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        controller.require_step(answer.stderr)
+        return "" if answer.returncode else "pmix"
 
 
 def unbind(task: Task) -> None:
@@ -405,21 +419,4 @@ def tells_of_signal(exit_code: str) -> bool:
 
 
 def _hostnames(nodes: str) -> list[str]:
-    return _ask("scontrol", "show", "hostnames", nodes)
-
-
-def _call(*command: str) -> subprocess.CompletedProcess[str]:
-    """Without the filters that a user's profile may set, which could hide this very job."""
-    filters = ("SQUEUE_", "SINFO_", "SCANCEL_", "SLURM_CLUSTERS")
-    env = {name: value for name, value in os.environ.items() if not name.startswith(filters)}
-    return subprocess.run(command, capture_output=True, text=True, check=False, env=env)
-
-
-def _ask(*command: str, answers: bool = True) -> list[str]:
-    answer = _call(*command)
-    if answer.returncode or (answers and not answer.stdout.split()):
-        raise GridlinkError(
-            f"`{' '.join(command)}` failed: {answer.stderr.strip()} "
-            "Use --local to run on this machine without Slurm."
-        )
-    return answer.stdout.split()
+    return ask("scontrol", "show", "hostnames", nodes)

@@ -2,11 +2,13 @@
 
 A node's name usually leads to its management network. Link speeds alone do not tell either: a
 bridge claims one, and leads nowhere. So one task on each node dials every address, and the last
-node times a stream to each. A step of its own on the first node says what to dial.
+node times a stream to each. A step of its own on the first node says what to dial. A node that
+misses an address which others reach dials once more.
 
 The last node also tries whether it sees a lock that the job's script holds.
 """
 
+import logging
 import os
 import secrets
 import signal
@@ -27,7 +29,10 @@ from msgspec import Struct
 from gridlink.errors import ConfigError, GridlinkError, Timeout
 from gridlink.launch import locks
 from gridlink.launch.crash_report import MachineLost
+from gridlink.launch.slurm import controller
 from gridlink.launch.slurm.job import Job, has_failed_by_itself
+
+log = logging.getLogger(__name__)
 
 _STEP_SECONDS = 120.0
 _DIAL_SECONDS = 3.0
@@ -45,7 +50,8 @@ class Network(Struct):
     address: str
     """The first node's."""
     link: int = 0
-    """In Mbit/s, at the slowest node, as its driver reports it. 0 if it does not."""
+    """In Mbit/s, at the slowest node, as its driver reports it. 0 if it does not, or if no
+    node reaches it."""
     rate: float = 0.0
     """In bytes a second, of one stream from the last node to the first."""
     unreached_by: list[str] = []
@@ -65,7 +71,7 @@ def survey(
     Raises `ConfigError` if the last node finds the file `lock` free, which the caller has locked.
     """
     first, *others = job.nodes
-    said: list[tuple[str, str]] = []
+    said: dict[str, list[Network]] = {}
     """The tasks' findings, by node."""
     complaints: list[str] = []
     blind: list[str] = []
@@ -77,7 +83,7 @@ def survey(
             if words.startswith('{"networks"'):
                 return words
             if words.startswith('[{"interface"'):
-                said.append((nodes[int(label)], words))
+                said[nodes[int(label)]] = msgspec.json.decode(words, type=list[Network])
             elif words == _LOCK_IS_UNSEEN:
                 blind.append(nodes[int(label)])
             elif not words.startswith(_SWITCH):
@@ -90,21 +96,33 @@ def survey(
         if offer := hear(listener, [first]):
             with _step(job, others, offer, str(lock or "")) as diallers:
                 hear(diallers, others)
+            if len(said) == len(others) and (late := _late(others, said)):
+                with _step(job, late, offer, "") as diallers:
+                    hear(diallers, late)
     if lock and blind:
         raise locks.not_shared(lock.parent, blind[0])
     if len(said) < len(others):
-        words = "".join(complaints[:20])
+        controller.require_step(words := "".join(complaints[:20]))
         if offer and not has_failed_by_itself("".join(complaints)):
             raise MachineLost(f"The job may have lost a node. srun says:\n{words}")
         raise GridlinkError(f"Gridlink could not start on the job's nodes:\n{words}")
     networks = msgspec.json.decode(offer, type=_Offer).networks
-    for node, words in said:
-        found = msgspec.json.decode(words, type=list[Network])
+    for node, found in said.items():
         for network, theirs in zip(networks, found, strict=True):
             network.link = min(network.link, theirs.link)
             network.rate = max(network.rate, theirs.rate)
             network.unreached_by += [node for _ in theirs.unreached_by]
+    for network in networks:
+        network.link *= len(network.unreached_by) < len(others)
     return networks
+
+
+def _late(nodes: list[str], said: dict[str, list[Network]]) -> list[str]:
+    """Those that have missed an address which others reach. One dial may fail by chance."""
+    reached = {n.address for found in said.values() for n in found if not n.unreached_by}
+    return [
+        node for node in nodes if any(n.unreached_by and n.address in reached for n in said[node])
+    ]
 
 
 @contextmanager
@@ -140,7 +158,12 @@ def choose(networks: list[Network], interface: str = "") -> Network:
         raise ConfigError(f"The nodes must accept TCP connections from each other, but {cuts}.")
     best = max(network.rate for network in whole)
     alike = [network for network in whole if network.rate * _ALIKE >= best]
-    return max(alike, key=lambda network: (network.link, network.rate))
+    chosen = max(alike, key=lambda network: (network.link, network.rate))
+    for each in named:
+        if each.unreached_by and (each.link > chosen.link or each.rate > _ALIKE * chosen.rate):
+            text = "%s looks faster than %s, but %s cannot reach it."
+            log.warning(text, each.interface, chosen.interface, ", ".join(each.unreached_by[:4]))
+    return chosen
 
 
 def own_networks() -> list[Network]:

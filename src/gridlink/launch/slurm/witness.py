@@ -19,6 +19,7 @@ from queue import Empty, SimpleQueue
 from gridlink.errors import GridlinkError
 from gridlink.launch import locks
 from gridlink.launch.broker_config import is_silent, split_address
+from gridlink.launch.slurm import controller
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.node_notes import NodeNotes
 from gridlink.launch.supervisor import on_stop_signals
@@ -44,10 +45,14 @@ _VIGIL = 20.0
 
 def start(job: Job, folder: RunFolder) -> None:
     """On up to three nodes of one group. Their srun is killed once they watch."""
-    with suppress(GridlinkError):
+    try:
         if len(job.nodes) < 2 or not job.standing().is_batch:
             return
         job.signal_steps(_STEP_NAME, "KILL")  # those of the script's last run
+    except controller.ControllerAway:
+        raise
+    except GridlinkError:
+        pass
     others = [node for node in job.nodes_of(job.group_of[job.nodes[-1]]) if node != job.nodes[0]]
     nodes, said = list(dict.fromkeys([others[0], others[len(others) // 2], others[-1]])), ""
 
@@ -73,6 +78,7 @@ def start(job: Job, folder: RunFolder) -> None:
             limit.cancel()
             kill_srun()
     if _READY not in said:
+        controller.require_step(said)
         log.warning("A shutdown of %s may not requeue the job. %s", job.nodes[0], said.strip())
 
 

@@ -94,7 +94,7 @@ class FieldFiles:
         if self._team.is_root and self._port.entry.file:
             path = self._path.with_name(prefix + self._path.name)
             with (self._site.store.path / "lock").open("a") as lock:
-                fcntl.flock(lock, fcntl.LOCK_EX)
+                fcntl.lockf(lock, fcntl.LOCK_EX)  # On GPFS, flock reaches no other node.
                 with netcdf.changing(path, self._site.namcouple.file_format) as file:
                     restarts.store_variables(file, variables)
 
