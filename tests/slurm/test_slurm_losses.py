@@ -8,7 +8,7 @@ import pytest
 
 from gridlink.client import admin
 from gridlink.errors import ConfigError
-from gridlink.launch.slurm.allocation import Allocation
+from gridlink.launch.slurm.brokers import BrokerSteps
 from gridlink.launch.slurm.domains import domains_of
 from gridlink.launch.slurm.losses import Losses
 from gridlink.wire import messages as m
@@ -85,8 +85,8 @@ def test_the_brokers_of_an_aborted_step_start_again_in_place(at_step_6, submit, 
     monkeypatch.setenv("RETURN_TO_SERVICE", "2")
     run = at_step_6(lost="60s")
     (run.path / "large.py").write_text(
-        "import runpy; from gridlink.launch.slurm import allocation\n"
-        "allocation._MOST_STEPS = 1; runpy.run_module('gridlink', run_name='__main__')"
+        "import runpy; from gridlink.launch.slurm import brokers\n"
+        "brokers._MOST_STEPS = 1; runpy.run_module('gridlink', run_name='__main__')"
     )
     within = "sed -i 's/^gridlink run/python large.py run/' chain.sbatch;"
     steer = f"""{SETTLED} cp -r run/brokers before {lose("node6")} {REBOOT}
@@ -374,8 +374,8 @@ def test_a_spare_replaces_a_node_that_is_dead_from_the_start(at_step_6, submit):
 @pytest.mark.parametrize(("count", "brokers"), [(1, 3), (2, 3), (129, 129), (1000, 1200)])
 def test_brokers_keep_their_nodes_however_many_share_a_step(count, brokers):
     launcher = Mock(_job=Mock(nodes=[f"node{n}" for n in range(count)]))
-    Allocation._start_all(launcher, [f"b{n}" for n in range(brokers)])
-    steps = [call.args for call in launcher._start_brokers.call_args_list]
+    BrokerSteps.start_all(launcher, [f"b{n}" for n in range(brokers)], [])
+    steps = [call.args for call in launcher.start.call_args_list]
     assert steps[0][0] == ["node0"] and min(count, 126) <= len(steps) <= 129
     placed = [pair for nodes, names in steps for pair in zip(names, cycle(nodes))]
     assert sorted(placed) == sorted((f"b{n}", f"node{n % count}") for n in range(brokers))
