@@ -16,7 +16,7 @@ from gridlink.config.runfile import parse
 from gridlink.errors import ConfigError
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.wire.body import Body
-from gridlink.wire.folder import RunManifest
+from gridlink.wire.folder import RunFolder, RunManifest
 from tests.harness import gridlink_command, wait_until
 from tests.support.disks.errors import _FAILS
 from tests.support.launch.runs import EVERY_STEP, coupled, reads
@@ -72,6 +72,21 @@ def test_a_supervised_job_goes_on(outage, start_run, tmp_path):
     hold.unlink()
     assert "Waiting up to 120 s for the file system" in supervisor.result()
     assert reads(run, "atmosphere") == EVERY_STEP
+
+
+def test_a_join_outwaits_a_stale_handle(story):
+    run, real, errors = story(pair()), RunFolder.manifest, [STALE] * 3
+
+    def manifest(folder):
+        if errors:
+            raise errors.pop()
+        return real(folder)
+
+    ocean = run.link("ocean")
+    with patch.object(RunFolder, "manifest", manifest):
+        air = run.link("air")
+    put(ocean, 0), read(air, 0)
+    assert not errors
 
 
 @pytest.mark.parametrize("call", ["stat", "fstat"])

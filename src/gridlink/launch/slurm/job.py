@@ -13,6 +13,7 @@ import subprocess
 import sys
 from collections import Counter
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 from functools import cached_property
 from itertools import groupby
 from typing import NamedTuple
@@ -37,6 +38,7 @@ _OF_THE_FIRST_GROUP = (
 _ANY_STEP = ("--mem=0", "--export=ALL")
 """With --mem=0 a step may use the job's memory, and takes none of it from the other steps."""
 _SERVICE = "gridlink.service"
+_TRIAL = 30.0
 _RUNNING = re.compile(r"(?:RUNNING|RESIZING) (\S+) (\d+) (\S+)")
 _NO_SUCH_STEP = re.compile("not found running|No steps running")
 _NO_PLUGIN = r"\bMpiDefault = (none|\(null\))"
@@ -134,12 +136,15 @@ class Job:
         whole = sum(map(int, counts)) == len(self._given)
         return min(map(seconds_left, lefts)), self.nodes if whole else _hostnames(",".join(nodes))
 
-    def unheard(self) -> set[str]:
-        """The nodes that the controller has not heard from, and on which it starts no step."""
-        nodes = f"--nodes={','.join(self.nodes)}"
-        words = ask("sinfo", "--all", "--noheader", "--Node", nodes, "--format=%N %t")
-        states = zip(words[::2], words[1::2], strict=True)
-        return {node for node, state in states if "*" in state or state.startswith("unk")}
+    def require_steps(self, nodes: Sequence[str]) -> None:
+        """Raise `ControllerAway` unless the controller gives a step on these nodes.
+
+        For some seconds after its restart it gives none, though `sinfo` shows nothing amiss.
+        """
+        trial = self._everywhere(nodes, len(nodes), "--mpi=none", "true")
+        with suppress(subprocess.TimeoutExpired):  # A node has died, which is not for it to say.
+            said = subprocess.run(trial, input="", capture_output=True, text=True, timeout=_TRIAL)
+            controller.require_step(said.stderr)
 
     def count_requeues(self) -> int:
         """And correct Slurm's variable, which a job inherits from the one that submits it."""

@@ -193,7 +193,8 @@ class Losses:
                 return f"{text}, {node}, that no spare can replace: {self._steps.why_fixed(struck)}"
         for each in self._absent:
             if each.needed and self._is_late(each, patience):
-                return f"{text}, {each.card.machine}, whose broker has not been replaced"
+                why = ": it may only be cut off" * self._has_last_copy(each)
+                return f"{text}, {each.card.machine}, whose broker has not been replaced{why}"
         return ""
 
     def _is_late(self, absence: Absence, patience: float) -> bool:
