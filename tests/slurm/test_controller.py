@@ -6,7 +6,8 @@ import os
 import pytest
 
 from gridlink.errors import GridlinkError
-from gridlink.launch.slurm import controller, networks
+from gridlink.launch import slurmctld
+from gridlink.launch.slurm import networks
 from gridlink.launch.slurm.brokers import BrokerSteps
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.networks import Network
@@ -28,7 +29,7 @@ def command(tmp_path, monkeypatch):
     for name, value in {"ID": "7", "NODELIST": "a,b", "CPUS_PER_NODE": "4(x2)"}.items():
         monkeypatch.setenv(f"SLURM_JOB_{name}", value)
     monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
-    monkeypatch.setattr(controller, "_REST", 0)
+    monkeypatch.setattr(slurmctld, "_REST", 0)
     mock("scontrol", 'echo "$3" config | tr , " " | sed "s/\\(.\\) config/\\1/"')
     return mock
 
@@ -39,19 +40,19 @@ def failing(times, words, then):
 
 def test_a_question_is_repeated_while_the_controller_is_away(command):
     command("squeue", failing(3, AWAY, "exec echo RUNNING 10:00 2 a,b"))
-    assert controller.outwait(Job().what_is_left) == (600, ["a", "b"])
+    assert slurmctld.outwait(Job().what_is_left) == (600, ["a", "b"])
 
 
 def test_a_refusal_is_not_repeated(command):
     calls = command("squeue", failing(3, "Access/permission denied", "exit"))
     with pytest.raises(GridlinkError, match="permission denied"):
-        controller.outwait(Job().what_is_left)
+        slurmctld.outwait(Job().what_is_left)
     assert len(calls.read_text().splitlines()) == 1
 
 
 def test_a_controller_that_is_away_does_not_pass_for_the_end_of_another_job(command):
     command("squeue", failing(1, AWAY, "echo Invalid job id >&2 && exit 1"))
-    with pytest.raises(controller.ControllerAway):
+    with pytest.raises(slurmctld.ControllerAway):
         Job().comes_after("/6")
     assert Job().comes_after("/6")
 

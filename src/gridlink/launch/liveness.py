@@ -6,8 +6,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from gridlink.errors import GridlinkError
-from gridlink.launch import locks
-from gridlink.launch.slurm import controller
+from gridlink.launch import locks, slurmctld
 from gridlink.wire import heirs
 from gridlink.wire.folder import BrokerInfo, RunFolder, scheduler_job
 
@@ -41,7 +40,7 @@ def _has_ended_here(folder: RunFolder, card: BrokerInfo) -> bool:
 
 def _job_has_ended(job: str) -> bool:
     """A failure of Slurm's command proves nothing."""
-    if job != scheduler_job() and (number := controller.number_here(job)):
+    if job != scheduler_job() and (number := slurmctld.number_here(job)):
         with suppress(GridlinkError, OSError):
-            return controller.has_ended(number)
+            return slurmctld.has_ended(number)
     return False

@@ -16,10 +16,9 @@ from gridlink.config.document import Document, Table
 from gridlink.config.runfile import MAX_COMPONENTS, from_table, read_text
 from gridlink.config.spec import ComponentSpec, InputSpec, RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch import locks, tasks
+from gridlink.launch import locks, slurmctld, tasks
 from gridlink.launch.commands import starts
 from gridlink.launch.crash_report import RunFailed
-from gridlink.launch.slurm import controller
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.steps import ComponentSteps
 from gridlink.launch.supervisor import TICK, on_stop_signals
@@ -75,7 +74,7 @@ class MixedRunFile:
         store.path.mkdir(parents=True)
         if under_slurm:
             models_alone = RunSpec(components=self.models)
-            steps = controller.outwait(lambda: ComponentSteps(models_alone, Job(), spares=0)).tasks
+            steps = slurmctld.outwait(lambda: ComponentSteps(models_alone, Job(), spares=0)).tasks
         else:
             steps = {n: tasks.launcher_task(n, spec.command) for n, spec in self.models.items()}
         statements = {name: self._statement(task, store) for name, task in steps.items()}

@@ -92,10 +92,9 @@ def command(
     from gridlink.cli.own_grids import refuse_other_grids
     from gridlink.client.old_grids import accept_old_grids
     from gridlink.config.quantities import wall_duration
-    from gridlink.launch import supervisor
+    from gridlink.launch import slurmctld, supervisor
     from gridlink.launch.crash_report import RunFailed
     from gridlink.launch.launcher import Launcher, LocalLauncher
-    from gridlink.launch.slurm import controller
     from gridlink.launch.slurm.allocation import Allocation
     from gridlink.launch.slurm.job import in_allocation
     from gridlink.launch.supervision import chain
@@ -127,8 +126,8 @@ def command(
         if under_slurm:
             options = margin, port, redecompose, spares, network, domains, remask, described.seats
             try:
-                launcher = controller.outwait(lambda: Allocation(run, place, *options), run.stalled)
-            except controller.ControllerAway as error:
+                launcher = slurmctld.outwait(lambda: Allocation(run, place, *options), run.stalled)
+            except slurmctld.ControllerAway as error:
                 if described.models:
                     raise
                 return supervisor.leave_to_next_job(error)

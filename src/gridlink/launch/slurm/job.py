@@ -20,10 +20,10 @@ from typing import NamedTuple
 
 from gridlink.client.net.discovery import ONE_RANK
 from gridlink.errors import ConfigError, GridlinkError
+from gridlink.launch import slurmctld
 from gridlink.launch.commands import calls_srun
-from gridlink.launch.slurm import controller
-from gridlink.launch.slurm.controller import ControllerAway, ask, call
 from gridlink.launch.slurm.groups import Group, own_groups, with_options
+from gridlink.launch.slurmctld import ControllerAway, ask, call
 from gridlink.launch.tasks import UNBOUND, Task, launcher_task, shell
 from gridlink.wire.folder import scheduler_job
 
@@ -54,7 +54,7 @@ def in_allocation() -> bool:
     # A job that was submitted from a step, such as an interactive shell, inherits its variables.
     step = f"--steps={os.environ['SLURM_JOB_ID']}.{os.environ['SLURM_STEP_ID']}"
     try:
-        return controller.outwait(lambda: ask("squeue", step, "--format=%i")) == ["STEPID"]
+        return slurmctld.outwait(lambda: ask("squeue", step, "--format=%i")) == ["STEPID"]
     except ControllerAway:
         raise
     except (GridlinkError, OSError):
@@ -144,7 +144,7 @@ class Job:
         trial = self._everywhere(nodes, len(nodes), "--mpi=none", "true")
         with suppress(subprocess.TimeoutExpired):  # A node has died, which is not for it to say.
             said = subprocess.run(trial, input="", capture_output=True, text=True, timeout=_TRIAL)
-            controller.require_step(said.stderr)
+            slurmctld.require_step(said.stderr)
 
     def count_requeues(self) -> int:
         """And correct Slurm's variable, which a job inherits from the one that submits it."""
@@ -157,8 +157,8 @@ class Job:
         """Whether the job on a broker's card is one that runs no more, or this one's last start."""
         if job == scheduler_job():
             return self.count_requeues() > 0
-        number, live = controller.number_here(job), {"RUNNING", "SUSPENDED", "STOPPED"}
-        return bool(number) and live.isdisjoint(controller.job_states(number))
+        number, live = slurmctld.number_here(job), {"RUNNING", "SUSPENDED", "STOPPED"}
+        return bool(number) and live.isdisjoint(slurmctld.job_states(number))
 
     def first_node(self) -> tuple[str, str]:
         """Its state, and the address of its slurmd."""
@@ -375,7 +375,7 @@ class Job:
         nodes = self.nodes_of(self.group_of[self.nodes[0]])
         trial = self._everywhere(nodes, len(nodes), "--mpi=pmix", "true")
         answer = subprocess.run(trial, stdin=subprocess.DEVNULL, capture_output=True, text=True)
-        controller.require_step(answer.stderr)
+        slurmctld.require_step(answer.stderr)
         return "" if answer.returncode else "pmix"
 
 

@@ -27,9 +27,8 @@ import psutil
 from msgspec import Struct
 
 from gridlink.errors import ConfigError, GridlinkError, Timeout
-from gridlink.launch import locks
+from gridlink.launch import locks, slurmctld
 from gridlink.launch.crash_report import MachineLost
-from gridlink.launch.slurm import controller
 from gridlink.launch.slurm.job import Job, has_failed_by_itself
 
 log = logging.getLogger(__name__)
@@ -102,7 +101,7 @@ def survey(
     if lock and blind:
         raise locks.not_shared(lock.parent, blind[0])
     if len(said) < len(others):
-        controller.require_step(words := "".join(complaints[:20]))
+        slurmctld.require_step(words := "".join(complaints[:20]))
         if offer and not has_failed_by_itself("".join(complaints)):
             raise MachineLost(f"The job may have lost a node. srun says:\n{words}")
         raise GridlinkError(f"Gridlink could not start on the job's nodes:\n{words}")

@@ -17,9 +17,8 @@ from contextlib import suppress
 from queue import Empty, SimpleQueue
 
 from gridlink.errors import GridlinkError
-from gridlink.launch import locks
+from gridlink.launch import locks, slurmctld
 from gridlink.launch.broker_config import is_silent, split_address
-from gridlink.launch.slurm import controller
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.node_notes import NodeNotes
 from gridlink.launch.supervisor import on_stop_signals
@@ -49,7 +48,7 @@ def start(job: Job, folder: RunFolder) -> None:
         if len(job.nodes) < 2 or not job.standing().is_batch:
             return
         job.signal_steps(_STEP_NAME, "KILL")  # those of the script's last run
-    except controller.ControllerAway:
+    except slurmctld.ControllerAway:
         raise
     except GridlinkError:
         pass
@@ -78,7 +77,7 @@ def start(job: Job, folder: RunFolder) -> None:
             limit.cancel()
             kill_srun()
     if _READY not in said:
-        controller.require_step(said)
+        slurmctld.require_step(said)
         log.warning("A shutdown of %s may not requeue the job. %s", job.nodes[0], said.strip())
 
 
