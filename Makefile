@@ -9,8 +9,6 @@ ARGS ?=
 BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(PATH):$(CURDIR)/.tools/bin
 
-QUICK := tests/config tests/wire tests/plan/test_pieces.py tests/plan/test_schedule.py \
-	tests/exchange/test_time.py tests/upgrade/test_stored_run.py tests/simulator/test_rules.py
 LOWEST := tests/config tests/wire/test_tls_*.py \
 	tests/arrays/test_arrays_without_memory.py tests/stand_in/test_stand_in.py \
 	tests/stand_in/test_totals_and_means.py tests/archive/test_archive_formats.py \
@@ -24,14 +22,14 @@ demo: .venv/installed
 	$(BIN)/gridlink demo $(ARGS)
 
 test: etcd lint lowest
-	$(BIN)/pytest -n $(JOBS) --maxprocesses 16 --dist worksteal -ra $(ARGS)
+	$(BIN)/pytest -n $(JOBS) --maxprocesses 24 --dist worksteal -ra $(ARGS)
 
 # Those of these that are expected to fail show the open bugs.
 known-issues: etcd .venv/installed-for-tests
 	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 6 -rxXs tests/known_issues $(ARGS)
 
 quick: .venv/installed-for-tests
-	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 --dist worksteal $(QUICK) $(ARGS)
+	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 24 --dist worksteal -m "not processes" $(ARGS)
 
 lint: .venv/installed-for-tests
 	$(BIN)/ruff check .

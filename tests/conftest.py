@@ -33,6 +33,17 @@ def pytest_configure(config):
             compileall.compile_dir(root / folder, rx=re.compile(r"/test_\w+\.py$"), quiet=2)
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config, items):
+    """Mark the tests with what they need, if `-m` is to choose among them."""
+    from tests.support.needs import needs
+
+    if config.option.markexpr:
+        for item in items:
+            for mark in needs(item):
+                item.add_marker(mark)
+
+
 @pytest.fixture
 def _no_link_is_left():
     """Its thread would call dead brokers for ever, and hang an `mpirun` that has a port of one."""
