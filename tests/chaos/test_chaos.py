@@ -4,75 +4,48 @@ import os
 import re
 import subprocess
 import sys
-from contextlib import suppress
 
-import psutil
 import pytest
 
 from tests.chaos import record
 from tests.harness import REPOSITORY, wait_until
+from tests.support.chaos import chaos, processes_in  # noqa: F401
 from tests.support.compiling import need
 
 
-@pytest.fixture
-def chaos(tmp_path):
-    """Starts a run. However that ends, it must leave no process."""
-    started = []
-
-    def start(*arguments):
-        command = [sys.executable, "-m", "tests.chaos", "--dir", tmp_path, *arguments]
-        started.append(subprocess.Popen(list(map(str, command)), cwd=REPOSITORY))
-        return started[-1]
-
-    yield start
-    for process in started:
-        process.kill()
-        process.wait()
-    wait_until(lambda: not processes_in(tmp_path))
-
-
-def processes_in(path):
-    found = []
-    for process in psutil.process_iter():
-        with suppress(psutil.Error):
-            if any(f"{path}/" in word for word in (*process.cmdline(), process.cwd())):
-                found.append(process)
-    return found
-
-
 @pytest.mark.parametrize("seed", [1, 5])
-def test_every_promise_holds_through_random_faults(chaos, seed):
+def test_every_promise_holds_through_random_faults(chaos, seed):  # noqa: F811
     assert chaos("--seed", seed, "--faults", 6).wait() == 0
 
 
-def test_every_promise_holds_on_loopback(chaos):
+def test_every_promise_holds_on_loopback(chaos):  # noqa: F811
     assert chaos("--seed", 2, "--faults", 6, "--loopback").wait() == 0
 
 
-def test_every_promise_holds_on_real_grids(chaos, real_grids):
+def test_every_promise_holds_on_real_grids(chaos, real_grids):  # noqa: F811
     assert chaos("--seed", 3, "--faults", 3, "--grids", real_grids).wait() == 0
 
 
-def test_every_promise_holds_with_tls(chaos):
+def test_every_promise_holds_with_tls(chaos):  # noqa: F811
     assert chaos("--seed", 4, "--faults", 4, "--tls").wait() == 0
 
 
-def test_every_promise_holds_for_fortran_models(chaos):
+def test_every_promise_holds_for_fortran_models(chaos):  # noqa: F811
     need("gfortran")
     assert chaos("--seed", 6, "--faults", 4, "--fortran", "ice", "river", "viewer").wait() == 0
 
 
-def test_every_promise_holds_for_large_pieces_and_guests(chaos):
+def test_every_promise_holds_for_large_pieces_and_guests(chaos):  # noqa: F811
     assert chaos("--seed", 7, "--faults", 4, "--bulky", "--guests").wait() == 0
 
 
-def test_every_promise_holds_where_brokers_take_the_sums(chaos, capfd):
+def test_every_promise_holds_where_brokers_take_the_sums(chaos, capfd):  # noqa: F811
     assert chaos("--seed", 9, "--faults", 3, "--dense").wait() == 0
     paths = re.search(r"Regrid workers: (.*)\. Running totals: (.*)", capfd.readouterr().out)
     assert "map.land" in paths[1] and "atmosphere.sea" in paths[2]
 
 
-def test_every_promise_holds_across_redecompositions(chaos):
+def test_every_promise_holds_across_redecompositions(chaos):  # noqa: F811
     kinds = "down_and_redecompose", "kill_broker"
     assert chaos("--seed", 8, "--faults", 3, "--only", *kinds).wait() == 0
 
@@ -100,7 +73,7 @@ def test_a_supervised_run_that_ends_is_a_breach(tmp_path):
     assert "BREACH: a supervisor has ended" in supervised(tmp_path, "--restarts", "0").stderr
 
 
-def test_a_chaos_run_that_is_killed_takes_its_cluster_along(chaos, tmp_path):
+def test_a_chaos_run_that_is_killed_takes_its_cluster_along(chaos, tmp_path):  # noqa: F811
     run = chaos("--seconds", 600, "--only", "pause_machine")
     wait_until(lambda: record.read_progress(tmp_path / "records", "viewer", 0).step > 0)
     assert len(processes_in(tmp_path)) > 20

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.chaos.test_chaos import chaos  # noqa: F401
+from tests.support.chaos import chaos  # noqa: F401
 
 
 @pytest.mark.parametrize("where", [[], ["--loopback"]], ids=["namespaces if allowed", "loopback"])

@@ -1,7 +1,7 @@
 """Of three brokers, the one that holds no step keeps the marks of every synced put."""
 
 from tests.simulator.scripting import AIR, OCEAN
-from tests.simulator.test_half_slow_disks import play, set_sync
+from tests.support.simulator.slow_syncs import play, set_sync
 from tests.support.verdict import open_bug, promised
 
 

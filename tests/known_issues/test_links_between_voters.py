@@ -5,7 +5,7 @@ from gridlink.client import admin
 from gridlink.wire.sockets import SILENCE
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import OCEAN, after, play
-from tests.simulator.test_coordinator_detours import SEEDS, cut, leader, long_run
+from tests.support.simulator.coordinator import SEEDS, cut, leader, long_run
 from tests.support.verdict import open_bug, outcome, promised
 
 

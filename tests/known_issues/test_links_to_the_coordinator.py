@@ -4,9 +4,9 @@ from gridlink.cluster.membership import TICK
 from gridlink.wire.sockets import SILENCE
 from tests.simulator import faults
 from tests.simulator.scripting import OCEAN, after, one_way, play
-from tests.simulator.test_coordinator_detours import SEEDS, leader
-from tests.simulator.test_spares import _machines_have_shares, stand_by  # noqa: F401
 from tests.support.etcd.coordinator import Cluster
+from tests.support.simulator.coordinator import SEEDS, leader
+from tests.support.simulator.spares import _machines_have_shares, stand_by  # noqa: F401
 from tests.support.verdict import open_bug, promised
 
 

@@ -2,8 +2,8 @@
 
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import INPUT, component
-from tests.simulator.test_polls_meet_errors import polls
-from tests.simulator.test_polls_with_a_way_out import play_hub
+from tests.support.simulator.hub import play_hub
+from tests.support.simulator.polls import polls
 from tests.support.verdict import open_bug, promised
 
 

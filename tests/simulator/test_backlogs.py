@@ -1,7 +1,5 @@
 """A shard takes puts while its new holder copies the backlog, and that holder is never whole."""
 
-from contextlib import contextmanager
-
 import pytest
 
 from gridlink import errors
@@ -19,36 +17,16 @@ from tests.simulator.scripting import (
     expect,
     far_holder,
     holding,
-    one_way,
     play,
     rot_everything,
 )
-from tests.simulator.test_large_runs import listen
+from tests.support.simulator.backlogs import copying, lagging, placement
+from tests.support.simulator.listening import listen
 
 
 @pytest.fixture(autouse=True)
 def any_backlog_is_large(monkeypatch):
     monkeypatch.setattr(backlog, "LARGE", 0)
-
-
-def lagging(**settings):
-    return one_way(air={"max_behind": 1000}, steps=60, pace=0.2, **settings)
-
-
-def placement(world):
-    return world.placements()[HOME]
-
-
-@contextmanager
-def copying(world, fault=faults.destroy_broker):
-    """The air stands still, the ocean's far holder is replaced, and no old step gets through."""
-    air = after(world, AIR, "get", 2, pause=True)
-    after(world, OCEAN, "put", 15)
-    with holding(world, m.GetBlobs, backlogs.is_backlog_line):
-        fault(world, earlier := far_holder(world))
-        expect(lambda: placement(world).active and placement(world).partial)
-        yield earlier
-    air.resume()
 
 
 def status_of_the_ocean(world):

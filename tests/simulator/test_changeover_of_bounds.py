@@ -16,8 +16,8 @@ from gridlink.wire import messages as m
 from tests.simulator.clock import Breach
 from tests.simulator.histories import FAULTS
 from tests.simulator.scenario import FIELD, INPUT, Geometry
-from tests.simulator.test_changeover import Reader, Upgrade
-from tests.simulator.test_large_runs import listen
+from tests.support.simulator.changeover import Reader, Upgrade
+from tests.support.simulator.listening import listen
 
 CONSTANT = -1.8
 

@@ -10,17 +10,8 @@ from gridlink.wire.sockets import SILENCE
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import Scenario, component
-from tests.simulator.scripting import HOME, OCEAN, after, expect, one_way, play
-
-LONG = 1000
-SEEDS = "b0", "b1", "b2"
-
-
-def leader(world):
-    leading = [
-        b for b in map(world.brokers.get, SEEDS) if b.running and b.node.candidate.coordinator
-    ]
-    return leading[0].name if len(leading) == 1 else None
+from tests.simulator.scripting import HOME, OCEAN, after, expect, play
+from tests.support.simulator.coordinator import LONG, SEEDS, cut, leader, long_run
 
 
 def members(world):
@@ -39,19 +30,11 @@ def third(world):
     return "b" + tunnel(world, HOME)._end.other.machine[1:]
 
 
-def cut(world, one, other, seconds=LONG, one_way=False):
-    faults.partition(world, [world.machine(one)], [world.machine(other)], seconds, one_way)
-
-
 def go_round(world, seconds=LONG):
     after(world, OCEAN, "put", 3)
     cut(world, leader(world), HOME, seconds)
     sleep(SILENCE + 3)
     assert is_member(world, HOME).tunnelled
-
-
-def long_run():
-    return one_way(steps=150, pace=0.3)
 
 
 @pytest.mark.parametrize("way", ["both ways", "to the coordinator", "from the coordinator"])

@@ -15,8 +15,8 @@ from tests.simulator.clock import sleep
 from tests.simulator.puppet import Puppet, joined, result
 from tests.simulator.scenario import Scenario, component
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, far_holder, one_way, play
-from tests.simulator.test_large_runs import listen
 from tests.simulator.world import World
+from tests.support.simulator.listening import listen
 
 
 def three_to_two(air=None, **settings):

@@ -7,7 +7,7 @@ import pytest
 from tests.simulator import faults, sickness
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, one_way, play
-from tests.simulator.test_drains import ON_SEEDS
+from tests.support.simulator.drains import ON_SEEDS
 
 
 def tunnels(world):

@@ -6,7 +6,7 @@ from gridlink.client import admin
 from gridlink.wire import messages as m
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import HOME, OCEAN, after, expect, far_holder, one_way, play
-from tests.simulator.test_last_sound_copy import start, start_ranks
+from tests.support.simulator.copies import start, start_ranks
 
 
 @pytest.mark.parametrize("stuck", ["source", "newcomer"])

@@ -5,7 +5,7 @@ from dataclasses import replace
 from gridlink.client import admin
 from tests.simulator import faults
 from tests.simulator.scripting import OCEAN, after, one_way, play
-from tests.simulator.test_drains import ON_SEEDS, _coordinator
+from tests.support.simulator.drains import ON_SEEDS, _coordinator
 
 
 def test_its_shards_do_not_move_to_and_fro_when_one_of_the_two_is_slow():

@@ -10,8 +10,6 @@ from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import (
-    AIR,
-    ARCHIVE,
     OCEAN,
     after,
     expect,
@@ -19,16 +17,7 @@ from tests.simulator.scripting import (
     one_way,
     play,
 )
-
-ON_SEEDS = {OCEAN: "b0", AIR: "b1", ARCHIVE: "b2"}
-
-
-def _coordinator(world):
-    return next(
-        name
-        for name, broker in world.brokers.items()
-        if broker.alive and broker.node.candidate and broker.node.candidate.coordinator
-    )
+from tests.support.simulator.drains import ON_SEEDS, _coordinator
 
 
 @pytest.mark.parametrize("new_coordinator", [False, True])

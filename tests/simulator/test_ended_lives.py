@@ -12,7 +12,7 @@ from gridlink.wire.records import ENDED, ComponentRecord, EndedLives, Supervisio
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import AIR, after, expect, play
-from tests.simulator.test_subscriptions import MACHINES, coordinator, ring
+from tests.support.simulator.subscriptions import MACHINES, coordinator, ring
 
 SHARD, RANKS, LIFE = "b10", {"ocean": [7]}, ("ocean", 7, 1)
 

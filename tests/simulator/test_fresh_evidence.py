@@ -15,7 +15,7 @@ from tests.simulator.scripting import (
     one_way,
     play,
 )
-from tests.simulator.test_large_runs import listen
+from tests.support.simulator.listening import listen
 
 
 def away_from(world, shard):

@@ -6,7 +6,7 @@ from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.rank import Rank
-from tests.simulator.scenario import INPUT, component
+from tests.simulator.scenario import INPUT
 from tests.simulator.scripting import (
     AIR,
     HOME,
@@ -19,17 +19,7 @@ from tests.simulator.scripting import (
     play,
 )
 from tests.simulator.world import World
-
-GUEST = "guest", 0
-
-
-def with_a_guest():
-    guest = component(1, "ocean", produces=False, delivery="bundled")
-    return one_way(guest=guest, steps=40)
-
-
-def reads_to_the_end(world):
-    assert not world.ranks[GUEST].error and 39 in world.referee.made[(*GUEST, INPUT)]
+from tests.support.simulator.guests import GUEST, reads_to_the_end, with_a_guest
 
 
 def test_the_producer_s_far_holder_hears_late_of_a_guest():

@@ -5,8 +5,8 @@ import pytest
 from tests.simulator.clock import sleep
 from tests.simulator.scenario import component
 from tests.simulator.scripting import OCEAN, after, one_way
-from tests.simulator.test_guests import GUEST
 from tests.simulator.world import World
+from tests.support.simulator.guests import GUEST
 
 
 @pytest.mark.parametrize("later", [0.5, 0])

@@ -20,8 +20,8 @@ from tests.simulator.scripting import (
     one_way,
     play,
 )
-from tests.simulator.test_guests import GUEST, reads_to_the_end, with_a_guest
 from tests.simulator.world import World
+from tests.support.simulator.guests import GUEST, reads_to_the_end, with_a_guest
 
 
 @pytest.mark.parametrize("first", [m.Detach, m.RegisterRank])

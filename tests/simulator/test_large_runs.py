@@ -9,37 +9,14 @@ from gridlink import errors
 from gridlink.broker.planning.scatter_gather import ScatterGather
 from gridlink.client import admin
 from gridlink.cluster import election, membership
-from gridlink.config.spec import RunSpec
 from gridlink.plan.tiling import tiles
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from tests.simulator.clock import sleep
 from tests.simulator.nemesis import simulate
-from tests.simulator.scenario import Scenario, component
-from tests.simulator.scripting import AIR, ARCHIVE, HOME, OCEAN, after, expect, holding, play
+from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, holding, play
 from tests.simulator.world import World
-
-
-def daily(steps=200, air=None, **run):
-    """The archive waits some 30 s for each mean, three times as long as `lost`."""
-    components = {
-        "ocean": component(1),
-        "air": component(1, "ocean", delivery="bundled", **air or {}),
-        "archive": component(1, "ocean", produces=False, every=100, reduce="mean"),
-    }
-    spec = RunSpec(components=components, **{"lost": 10.0, "stalled": 70.0} | run)
-    homes = {OCEAN: HOME, AIR: "b4", ARCHIVE: "b2"}
-    return Scenario(spec, homes, brokers=membership.FEW + 1, steps=steps, pace=0.3)
-
-
-def listen(world, kind):
-    heard = []
-    world.network.taps.append(lambda _, sent: isinstance(sent, kind) and heard.append(sent))
-    return heard
-
-
-def texts(diagnoses):
-    return {diagnosis.text for message in diagnoses for diagnosis in message.diagnoses}
+from tests.support.simulator.listening import daily, listen, texts
 
 
 def test_a_healthy_run_is_not_surveyed_though_its_archive_always_waits():

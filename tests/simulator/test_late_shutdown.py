@@ -7,8 +7,8 @@ from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import OCEAN, after, expect, holding, one_way
-from tests.simulator.test_drains import ON_SEEDS, _coordinator
 from tests.simulator.world import World
+from tests.support.simulator.drains import ON_SEEDS, _coordinator
 
 
 def stop_unheard_by(world, late):

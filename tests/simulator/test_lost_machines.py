@@ -16,8 +16,8 @@ from tests.simulator.histories import _QUIET
 from tests.simulator.nemesis import Nemesis, scenario_of
 from tests.simulator.scenario import Scenario, component
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, one_way, play
-from tests.simulator.test_spares import off_the_seeds
 from tests.simulator.world import World
+from tests.support.simulator.spares import off_the_seeds
 
 
 def supervised(scenario):

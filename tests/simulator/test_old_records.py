@@ -12,8 +12,8 @@ from gridlink.wire.records import RunRecord
 from tests.simulator import broker, faults
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, after_each, expect, one_way
-from tests.simulator.test_last_sound_copy import BUNDLED, start, stop, unread_step
 from tests.simulator.world import World
+from tests.support.simulator.copies import BUNDLED, start, stop, unread_step
 
 EVERY = {"checkpoint_every": 4}
 

@@ -6,8 +6,8 @@ from gridlink.config.spec import FieldSpec, RunSpec
 from gridlink.plan.summary import reads_kept, worst_storage
 from tests.simulator.scenario import Geometry, Scenario, component
 from tests.simulator.scripting import HOME
-from tests.simulator.test_room import BEHIND, COPY, finishes, on_disks
 from tests.support.plan.exchange import couple
+from tests.support.simulator.room import BEHIND, COPY, finishes, on_disks
 
 
 def test_a_second_reader_of_the_same_steps_needs_no_larger_disk():

@@ -13,9 +13,9 @@ from gridlink.broker.planning.plan_job import PlanJob
 from gridlink.plan import cell_query
 from gridlink.wire import messages as m
 from tests.simulator.scripting import expect
-from tests.simulator.test_large_runs import listen
-from tests.simulator.test_regrid_workers import viewed
 from tests.simulator.world import World
+from tests.support.simulator.listening import listen
+from tests.support.simulator.regrid_workers import viewed
 
 
 @pytest.mark.parametrize(

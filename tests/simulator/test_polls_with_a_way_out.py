@@ -3,7 +3,6 @@
 from contextlib import suppress
 
 import pytest
-from msgspec.structs import replace
 
 from gridlink import Deadlock, PeerStalled, Timeout
 from tests.simulator.clock import sleep
@@ -11,14 +10,8 @@ from tests.simulator.port import Port
 from tests.simulator.puppet import result
 from tests.simulator.scenario import INPUT, component
 from tests.simulator.scripting import expect
-from tests.simulator.test_polls_meet_errors import LOST, STALLED, play, polls, two_way
-
-
-def play_hub(script, feed):
-    """The air's input waits for the air's own put. Its "work" comes from a third model."""
-    air, work = component(1, "ocean"), component(1, "archive").inputs[INPUT]
-    air = replace(air, inputs=air.inputs | {"work": work})
-    play(script, ocean=component(1, "air"), air=air, archive=feed)
+from tests.support.simulator.hub import play_hub
+from tests.support.simulator.polls import LOST, STALLED, play, polls, two_way
 
 
 @pytest.mark.parametrize("timeout", [1, 2, 5, 9])

@@ -6,7 +6,7 @@ from gridlink.broker.storage import shard_file
 from tests.simulator import faults
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, far_holder, one_way, play
-from tests.simulator.test_last_sound_copy import BUNDLED, SYNCED, rot, unread_step
+from tests.support.simulator.copies import BUNDLED, SYNCED, rot, unread_step
 
 
 def test_rot_on_a_running_holders_disk_is_mended_before_the_other_is_lost():

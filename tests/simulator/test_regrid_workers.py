@@ -4,27 +4,16 @@ import pytest
 
 from gridlink import errors
 from gridlink.client import admin
-from gridlink.config.spec import RunSpec
 from gridlink.plan import planner
 from gridlink.wire import messages as m
 from tests.simulator.clock import sleep
-from tests.simulator.scenario import Scenario, component
+from tests.simulator.scenario import component
 from tests.simulator.scripting import ARCHIVE, after, expect, holding, play
-from tests.simulator.test_large_runs import listen, texts
 from tests.simulator.world import World
+from tests.support.simulator.listening import listen, texts
+from tests.support.simulator.regrid_workers import viewed
 
 WORKERS = {"b3", "b4"}
-
-
-def viewed(ranks=1, guest=None, **settings):
-    components = {
-        "ocean": component(3),
-        "archive": component(ranks, "ocean", produces=False, **settings),
-    }
-    homes = {("ocean", 0): "b3", ("ocean", 1): "b4", ("ocean", 2): "b5", ("guest", 0): "b1"}
-    homes |= {("archive", rank): "b5" for rank in range(ranks)}
-    run = RunSpec(components=components, lost=10.0, stalled=70.0)
-    return Scenario(run, homes, brokers=7, steps=14, as_if_large=True, guest=guest)
 
 
 def near_holder(world, shard):

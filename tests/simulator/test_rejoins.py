@@ -12,8 +12,8 @@ from tests.simulator.clock import sleep
 from tests.simulator.puppet import Puppet, joined, result
 from tests.simulator.scenario import INPUT, Scenario, component
 from tests.simulator.scripting import AIR, ARCHIVE, OCEAN, expect, holding
-from tests.simulator.test_regrid_workers import viewed
 from tests.simulator.world import World
+from tests.support.simulator.regrid_workers import viewed
 
 
 def play(story):

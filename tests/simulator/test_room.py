@@ -11,44 +11,17 @@ from gridlink.cluster import room_check
 from gridlink.config.spec import RunSpec
 from tests.simulator import faults
 from tests.simulator.clock import sleep
-from tests.simulator.media import Disk
 from tests.simulator.scenario import Geometry, Scenario, component
-from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, far_holder, one_way
+from tests.simulator.scripting import HOME, OCEAN, after, expect, far_holder, one_way
 from tests.simulator.world import World
+from tests.support.simulator.room import BEHIND, COPY, finishes, hoarding, on_disks
 
 GUEST = "guest", 0
-BEHIND = 100
-COPY = 23_000_000
-"""A little more than one copy of the ocean's shard may take, with a reader so far behind."""
-
-
-def hoarding(behind=BEHIND, run=None, **settings):
-    air = {"max_behind": behind, "delivery": "bundled", "produces": False}
-    archive = {"every": 1, "reduce": "instant", "max_behind": 1}
-    run = {"durability": "disk"} if run is None else run
-    return one_way(air=air, archive=archive, run=run, geometry=Geometry(2000), **settings)
-
-
-def on_disks(room, scenario, story, larger=()):
-    def script(world):
-        world.foreseen = errors.ConfigError
-        for name in world.names:
-            world.disks[name] = Disk(world.random)
-            world.disks[name].room = 10 * COPY if name in larger else room
-        world.start()
-        story(world)
-
-    return World(scenario, seed=0).play(script)
 
 
 def refuses(world, key):
     expect(lambda: not world.ranks[key].alive, 100)
     assert world.ranks[key].error is errors.ConfigError
-
-
-def finishes(world):
-    world.finish()
-    assert not world.ranks[OCEAN].error and not world.ranks[AIR].error
 
 
 def test_memory_is_no_room_for_synced_puts():

@@ -10,17 +10,8 @@ from gridlink.wire import messages as m
 from tests.simulator import faults, sickness
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import HOME, OCEAN, after, expect, far_holder, one_way, play
-from tests.simulator.test_large_runs import listen
-
-
-def slow(world):
-    return {
-        broker.name: broker.slow for broker in admin.status(world.folder).brokers if broker.slow
-    }
-
-
-def epochs(world):
-    return {shard: placement.epoch for shard, placement in world.placements().items()}
+from tests.support.simulator.listening import listen
+from tests.support.simulator.slow_machines import epochs, slow
 
 
 def long_run(**run):

@@ -1,7 +1,7 @@
 """The check of room leaves out a log's slack, so a holder takes little of it on a small disk."""
 
 from tests.simulator.scripting import OCEAN
-from tests.simulator.test_room import finishes, hoarding, on_disks
+from tests.support.simulator.room import finishes, hoarding, on_disks
 
 ROOM = 4 << 20
 """It lets the run in. The usual slack of 16 steps would be most of it."""

@@ -3,7 +3,7 @@
 from gridlink.wire import messages as m
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import HOME, OCEAN, after, expect, far_holder, one_way, play
-from tests.simulator.test_sickness import slow
+from tests.support.simulator.slow_machines import slow
 
 
 def test_an_idle_disk_stays_slow_until_it_has_made_a_write_in_time():

@@ -1,16 +1,13 @@
 """A spare ends the life whose name it takes, so that life must not have a shard's last copy."""
 
 from dataclasses import replace
-from functools import partial
 
 import pytest
 
 from gridlink.client import admin
-from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.sockets import SILENCE
-from tests.simulator import broker, faults
+from tests.simulator import faults
 from tests.simulator.clock import sleep
-from tests.simulator.media import Disk
 from tests.simulator.scripting import (
     AIR,
     ARCHIVE,
@@ -18,41 +15,11 @@ from tests.simulator.scripting import (
     OCEAN,
     after,
     expect,
-    far_holder,
     one_way,
     play,
 )
-from tests.simulator.test_coordinator_detours import SEEDS, leader
-
-
-@pytest.fixture(autouse=True)
-def _machines_have_shares(monkeypatch):
-    monkeypatch.setattr(broker, "BrokerInfo", partial(BrokerInfo, share="0/1"))
-
-
-def stand_by(world, spares, seconds):
-    """Gives the names that they take. Each starts with an empty disk."""
-    taken, end = {}, world.clock.now + seconds
-    while world.clock.now < end and len(taken) < spares:
-        for spare in sorted({*range(1, spares + 1)} - taken.keys()):
-            if vacancy := admin.standby(world.folder, spare, 20):
-                taken[spare] = name = vacancy.broker
-                world.brokers[name].kill()
-                world.disks[name] = Disk(world.random)
-                world.start_broker(name)
-        sleep(0.1)
-    return sorted(taken.values())
-
-
-def off_the_seeds(world):
-    """Gives the ocean's holders, with steps unread, once neither of them is a seed."""
-    air = after(world, AIR, "get", 0, pause=True)
-    expect(lambda: world.referee.saved[OCEAN] > 2)
-    while (far := far_holder(world)) in world.names[:3]:
-        faults.crash_broker(world, far, 3)
-        sleep(4)
-        expect(world.whole)
-    return air, [HOME, far]
+from tests.support.simulator.coordinator import SEEDS, leader
+from tests.support.simulator.spares import _machines_have_shares, off_the_seeds, stand_by  # noqa: F401
 
 
 def test_two_spares_do_not_replace_both_holders_of_a_shard_that_are_only_silent():

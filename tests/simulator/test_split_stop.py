@@ -8,8 +8,8 @@ from gridlink.wire.records import NEVER
 from tests.simulator import media
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import OCEAN, after, one_way
-from tests.simulator.test_drains import ON_SEEDS, _coordinator
 from tests.simulator.world import World
+from tests.support.simulator.drains import ON_SEEDS, _coordinator
 
 
 def test_every_shard_is_closed_though_the_coordinator_dies_after_the_first(monkeypatch):

@@ -3,8 +3,8 @@
 from gridlink.wire import messages as m
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import OCEAN, after, expect, one_way
-from tests.simulator.test_large_runs import listen
 from tests.simulator.world import World
+from tests.support.simulator.listening import listen
 
 
 def test_surveys_of_a_run_that_stands_still_grow_rare_and_its_error_is_on_time():

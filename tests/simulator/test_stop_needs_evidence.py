@@ -9,8 +9,8 @@ from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import Thread, sleep
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, far_holder, holding, one_way
-from tests.simulator.test_stopping import alive, with_brokers
 from tests.simulator.world import World
+from tests.support.simulator.stopping import alive, with_brokers
 
 
 def with_unread_steps(script):

@@ -21,24 +21,11 @@ from tests.simulator.scripting import (
     one_way,
     play,
 )
-from tests.simulator.test_large_runs import daily, listen
 from tests.simulator.world import World
+from tests.support.simulator.listening import daily, listen
+from tests.support.simulator.stopping import alive, with_brokers
 
 SEEDS = {"b0", "b1", "b2"}
-
-
-def with_brokers(script):
-    def begin(world):
-        for name in world.names:
-            world.start_broker(name)
-        expect(lambda: len(admin.status(world.folder).brokers) == len(world.names))
-        script(world)
-
-    World(one_way(), seed=0).play(begin)
-
-
-def alive(world):
-    return {name for name, broker in world.brokers.items() if broker.alive}
 
 
 def retiring(world, name):

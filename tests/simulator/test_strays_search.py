@@ -17,8 +17,8 @@ from gridlink.wire import messages as m
 from tests.simulator.clock import Breach, sleep, until
 from tests.simulator.histories import FAULTS, Experiment, Model
 from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Geometry, Scenario, component
-from tests.simulator.test_large_runs import listen
 from tests.simulator.world import World
+from tests.support.simulator.listening import listen
 
 
 @dataclass(frozen=True)

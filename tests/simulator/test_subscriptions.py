@@ -13,11 +13,10 @@ from gridlink.wire.folder import BrokerInfo
 from tests.simulator import faults, nemesis, variety
 from tests.simulator.broker import Peer
 from tests.simulator.clock import sleep
-from tests.simulator.scenario import Geometry, Scenario, component
+from tests.simulator.scenario import Scenario, component
 from tests.simulator.scripting import AIR, after, expect, play
 from tests.simulator.world import World
-
-MACHINES = 27
+from tests.support.simulator.subscriptions import MACHINES, coordinator, ring
 
 
 @pytest.fixture(autouse=True)
@@ -40,23 +39,6 @@ def updates(monkeypatch):
 
     monkeypatch.setattr(Peer, "send", spy)
     return sent
-
-
-def ring(steps=14, **air):
-    """Every rank has a machine, and the seeds have none. An air rank lies over three of ocean."""
-    components = {
-        "ocean": component(18, checkpoint_every=6),
-        "air": component(6, "ocean", produces=False, delivery="bundled", **air),
-    }
-    ranks = [(name, rank) for name, spec in components.items() for rank in range(spec.ranks)]
-    homes = {key: f"b{3 + at}" for at, key in enumerate(ranks)}
-    geometry = Geometry(fineness=4)
-    return Scenario(RunSpec(components=components), homes, MACHINES, steps, geometry=geometry)
-
-
-def coordinator(world):
-    seeds = (world.brokers[f"b{seed}"] for seed in range(3))
-    return next(seed.name for seed in seeds if seed.alive and seed.node.candidate.coordinator)
 
 
 def test_a_broker_knows_only_the_shards_around_its_own():

@@ -21,8 +21,8 @@ from tests.simulator.scripting import (
     play,
     waiting_in_mpi,
 )
-from tests.simulator.test_large_runs import listen
 from tests.simulator.world import World
+from tests.support.simulator.listening import listen
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -13,9 +13,9 @@ from tests.simulator.clock import Breach, sleep
 from tests.simulator.mutations import around
 from tests.simulator.scenario import Scenario, component
 from tests.simulator.scripting import after, after_each, expect, holding, waiting_in_mpi
-from tests.simulator.test_large_runs import listen
-from tests.simulator.test_subscriptions import coordinator
 from tests.simulator.world import World
+from tests.support.simulator.listening import listen
+from tests.support.simulator.subscriptions import coordinator
 
 FIRST, SECOND, THIRD = OCEAN = [("ocean", rank) for rank in range(3)]
 RAGGED = 6
