@@ -43,7 +43,7 @@ class Changes:
             self._touched.update((receipts.component, rank) for rank in receipts.unread)
         elif type(show := entry.write) is m.ShowPuts:
             self._touched.update(key for key in self._extents if key[0] == show.component)
-        else:
+        elif type(entry.write) is not m.Sync:
             self.forget()
 
     def touch(self, component: str, rank: int) -> None:

@@ -36,10 +36,16 @@ _PATIENT = 60.0
 
 class WaitCollector:
     def __init__(
-        self, view: ClusterMetadata, brokers: Membership, registry: RankRegistry, name: str
+        self,
+        view: ClusterMetadata,
+        brokers: Membership,
+        registry: RankRegistry,
+        name: str,
+        reasons: Callable[[], dict[Rank, str]],
     ) -> None:
+        """`reasons` gives those of the ranks that wait at the coordinator, unknown to brokers."""
         self._view, self._brokers, self._registry = view, brokers, registry
-        self._name = name
+        self._name, self._reasons = name, reasons
         self.headway = HeadwayLog(brokers)
         self._round = 0
         self._asked: set[Broker] | None = None
@@ -168,6 +174,9 @@ class WaitCollector:
             dict(each for answer in answers.values() for each in answer.workers_quiet.items()),
             {broker.holder.name: answer.health.disk_error for broker, answer in answers.items()},
         )
+        for key, reason in self._reasons().items():
+            if report := findings.ranks.get(key):
+                report.reason = report.reason or reason
         graph = WaitForGraph(self._view, self._registry, findings, self._memory)
         roots, self._memory = graph.roots(), graph.memory
         groups = _grouped(roots)

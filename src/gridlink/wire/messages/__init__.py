@@ -16,6 +16,7 @@ from gridlink.wire.messages.replication import *
 from gridlink.wire.messages.requests import *
 from gridlink.wire.messages.shards import *
 from gridlink.wire.messages.speed import *
+from gridlink.wire.messages.syncs import *
 from gridlink.wire.messages.voters import *
 
 

@@ -89,10 +89,20 @@ class CommitCheckpoint(Request):
     time: int
     lives: dict[int, int] = {}
     """By rank, the life that took it."""
+    generation: int = 0
+    """In which the rank joined."""
 
 
 class CommitCheckpointReply(Reply):
     restart_time: int
+
+
+class AwaitDisks(Request):
+    """It is answered once two disks have the puts that the rank has made and read."""
+
+    component: str
+    rank: int
+    generation: int
 
 
 class Detach(Command):

@@ -1,0 +1,25 @@
+"""About getting a shard's puts onto both of its holders' disks."""
+
+from gridlink.wire.messages.base import Message, ToShard
+
+
+class SyncPuts(ToShard):
+    """To the near holder: both disks are to have the puts that it has now, up to these times."""
+
+    number: int
+    before: dict[str, int]
+    """By "component.output"."""
+
+
+class PutsSynced(Message):
+    shard: str
+    epoch: int
+    number: int
+    reached: dict[str, int]
+    """By the same outputs, the first put of any rank that a disk may lack."""
+
+
+class Sync(ToShard):
+    """From near to far, for the log. It changes nothing, but both holders then write the shard."""
+
+    number: int
