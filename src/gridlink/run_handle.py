@@ -226,8 +226,12 @@ class RunHandle:
         return latest(self._folder, output, timeout)
 
     def cuts(self, timeout: float = 10) -> list[int]:
-        """The times to which the run can be rewound."""
-        return list(admin.browse(self._folder, timeout).cuts())
+        """The times to which the run can be rewound, besides its beginning. It may be stopped."""
+        if locks.running(self._folder) or not self._folder.store_file.exists():
+            return list(admin.browse(self._folder, timeout).cuts())
+        from gridlink.launch.rewind import cuts
+
+        return [cut for cut in cuts(self._folder) if cut > self.spec().begin]
 
     def grid(self, component: str, name: str = "", timeout: float = inf) -> Grid:
         """A component's grid. It waits until all its ranks have joined."""

@@ -17,7 +17,7 @@ from gridlink.util.outlet import Outlet
 
 COMMANDS = {
     "Run": ("demo", "check", "run", "up", "down", "broker"),
-    "Go back": ("rewind", "branch", "adopt"),
+    "Go back": ("cuts", "rewind", "branch", "adopt"),
     "Watch and steer": ("status", "report", "metrics", "plan", "detach", "drain", "recover"),
     "Components": ("archive", "view", "record", "replay", "stand-in"),
     "Prepare": ("weights", "config", "oasis", "doctor"),

@@ -1,6 +1,7 @@
 """Takes a run back to a cut, or begins another experiment there."""
 
 import shutil
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -68,9 +69,27 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
         return cut, lines
 
 
+def cuts(folder: RunFolder, timeout: float = 10) -> list[int]:
+    """The times that `rewind` accepts, from the run's beginning on. It changes no file."""
+    if locks.running(folder) or (folder.manifest().seeds and not folder.store_file.exists()):
+        view, lacking = admin.browse(folder, timeout), set[int]()
+    else:
+        _require_store(folder)
+        stored_run = StoredRun(folder)
+        view, lacking = stored_run.view, _lacking(stored_run)
+    accepted = []
+    for cut in view.spec.begin, *view.cuts():
+        with suppress(ConfigError):
+            accepted.append(choose_cut(view, cut, lacking, is_live=False))
+    return accepted
+
+
 def _choose(stored_run: StoredRun, wanted: int | None) -> int:
-    lacking = stored_run.lacking_cuts() - earlier_cuts(stored_run.view)
-    return choose_cut(stored_run.view, wanted, lacking, is_live=False)
+    return choose_cut(stored_run.view, wanted, _lacking(stored_run), is_live=False)
+
+
+def _lacking(stored_run: StoredRun) -> set[int]:
+    return stored_run.lacking_cuts() - earlier_cuts(stored_run.view)
 
 
 def _edit_again(folder: RunFolder, earlier: StoredRun) -> list[str]:
