@@ -6,6 +6,7 @@ import pytest
 from gridlink import ConfigError, Grid
 from gridlink.apps.archive.target import bare
 from gridlink.apps.viewer.regions import _around
+from tests.support.stories import keep_old_grid
 
 RUN = """
 [components.ocean]
@@ -33,12 +34,15 @@ def test_they_are_refused_and_the_advice_is_right(start_run):
     assert read(run, 0, Grid.rectilinear([160, 210], [-5, 5])) == 1
 
 
-def test_a_run_that_was_begun_on_them_goes_on(start_run, caplog):
+def test_a_run_that_was_begun_on_them_goes_on_at_the_users_word(start_run, caplog):
     run, unchecked = start_run(RUN), Grid.rectilinear([160, -150], [-5, 5])
     unchecked.refusal = ""
     assert read(run, 0, unchecked) == 0
     run.down()
-    assert read(run.up(), 1, Grid.rectilinear([160, -150], [-5, 5])) == 0
+    with pytest.raises(ConfigError, match="--keep-old-grid"):
+        read(run.up(), 1, Grid.rectilinear([160, -150], [-5, 5]))
+    keep_old_grid(run)
+    assert read(run, 1, Grid.rectilinear([160, -150], [-5, 5])) == 0
     assert "across a jump" in caplog.text
 
 

@@ -47,3 +47,8 @@ def keeps_totals_for_good(coupling: Coupling, reads: Mapping[int, range]) -> boo
 
 def warning_of_grids(refusal: Exception) -> str:
     return f"goes on as Gridlink 0.4.0 began it, but a new run would be refused: {refusal}"
+
+
+def is_fault_of_grids(fault: str) -> bool:
+    """0.6.0 also noted in a plan that it loses a total. The input's `strays` now settles that."""
+    return bool(fault) and not fault.startswith("no longer shares out totals")

@@ -28,6 +28,7 @@ from gridlink.plan import codec
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.registration import Registration
 from gridlink.plan.schedule import AssemblyPlan, RankSchedule
+from gridlink.upgrade.weights import is_fault_of_grids
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.segment import RankSegment
@@ -269,7 +270,7 @@ class Input:
 
     def _take_schedule(self, schedule: RankSchedule) -> None:
         part = schedule.part
-        if part.fault:
+        if is_fault_of_grids(part.fault):
             self._session.old_grid = f"{self.coupling.key} {part.fault}"
             log.warning("%s", self._session.old_grid)
         self._served = schedule.reads
