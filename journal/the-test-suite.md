@@ -5,6 +5,7 @@
 - Tests were filed by the harness that they needed. `tests/runs/` had 206 test files among its stored folders, and
   300 files imported from another test file, so none could be moved or deleted safely.
 - Each of four whole runs had one failure in 9,500 tests.
+  A fifth, before any of these changes, had none, in 30 minutes on 20 workers under a load of 60 to 85.
 - CI took 32 minutes on 16 workers.
 
 ## The move
@@ -34,6 +35,13 @@ give that port to any process. One more test killed a viewer, and then listened 
 | A network namespace for each worker | Not built. It needs root, and changes the addresses that brokers find |
 | A locked range for each worker | Not built. A worker would use its ports again, while a killed test's ranks may still call them |
 | **A port below the ephemeral ones, claimed by an abstract socket's name** | Chosen. The seeds already did this. One function now serves the seeds, lone etcd members and viewers |
+
+## A test that depended on the tests before it
+
+`Run.spawn` told cloudpickle to send the function's module by value, and never undid that. So after one test had
+spawned `ocean.run_ocean`, a later test in that worker that only named `ocean` sent the whole module. This did no harm until
+pytest rewrote the assertions of all `tests/support/`, and the module's loader became one that cannot be pickled.
+The registration now lasts for one call.
 
 ## Time
 

@@ -23,7 +23,7 @@ import subprocess
 import sys
 import time
 import traceback
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from weakref import WeakKeyDictionary
 
@@ -237,10 +237,8 @@ class Run:
 
     def spawn(self, function, *arguments, **options):
         """`function(*arguments)` as a process. The options are those of `start`."""
-        if module := sys.modules.get(function.__module__):
-            cloudpickle.register_pickle_by_value(module)
         call = self._next_stem().with_suffix(".call")
-        call.write_bytes(cloudpickle.dumps((function, arguments)))
+        call.write_bytes(_pickled_call(function, arguments))
         return self.start([sys.executable, "-m", "tests.harness", call], **options)
 
     def spawn_all(self, component, function, *arguments):
@@ -289,6 +287,18 @@ class Run:
 
     def _next_stem(self):
         return self.path / f"process-{len(self.processes)}"
+
+
+def _pickled_call(function, arguments):
+    """Pickle the function's own module by value, so that its process need not import that.
+
+    That is undone afterwards. Otherwise a test's outcome would depend on the tests before it.
+    """
+    with ExitStack() as cleanup:
+        if module := sys.modules.get(function.__module__):
+            cloudpickle.register_pickle_by_value(module)
+            cleanup.callback(cloudpickle.unregister_pickle_by_value, module)
+        return cloudpickle.dumps((function, arguments))
 
 
 def _call(path):

@@ -66,3 +66,9 @@ def test_a_free_port_is_given_to_nobody_else(monkeypatch):
     monkeypatch.setattr(ports, "first_ephemeral_port", lambda: port + 2)
     with pytest.raises(OSError, match="No port is free"):
         ports.free_port()
+
+
+def test_a_spawned_helper_does_not_change_how_later_functions_travel(start_run):
+    run = start_run(coupled(), up=False)
+    assert run.spawn(ports.first_ephemeral_port).result() == ports.first_ephemeral_port()
+    assert run.spawn(lambda: sys.modules.get(ports.__name__) is ports).result()
