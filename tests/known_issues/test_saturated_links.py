@@ -3,7 +3,7 @@
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.scripting import HOME
-from tests.simulator.test_headway import play
+from tests.support.simulator.slow_bodies import play
 from tests.support.verdict import open_bug, promised
 
 

@@ -24,10 +24,10 @@ from tests.simulator.scripting import (
     one_way,
     play,
 )
-from tests.simulator.test_headway import slow_down
 from tests.simulator.world import World
 from tests.support.simulator.backlogs import copying, lagging, placement
 from tests.support.simulator.listening import listen
+from tests.support.simulator.slow_bodies import slow_down
 
 
 @pytest.fixture(autouse=True)
