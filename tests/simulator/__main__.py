@@ -14,6 +14,7 @@ from tests.simulator import (
     backlogs,
     between,
     chains,
+    launching,
     leaving,
     months,
     nemesis,
@@ -36,6 +37,7 @@ KINDS = {
     "between": "the ocean puts seldom, and is read between its puts",
     "chained": "as between, in jobs that may end between two puts",
     "leaving": "the models recover together, while a reader detaches and a guest reads",
+    "launched": "the coordinator's policy restarts the ranks, through a launcher",
 }
 MIX = [
     (),
@@ -65,6 +67,7 @@ def simulate(kinds, seed, trace=None):
     source = between if "between" in kinds else source
     source = chains if "chained" in kinds else source
     source = leaving if "leaving" in kinds else source
+    source = launching if "launched" in kinds else source
     return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 
 

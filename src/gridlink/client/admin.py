@@ -31,6 +31,7 @@ from gridlink.util.durable import write_whole
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
+from gridlink.wire.job import Orders
 from gridlink.wire.plan_report import PlanReport
 from gridlink.wire.records import EastwardFields, Placement, not_back
 from gridlink.wire.report import ProgressSummary
@@ -165,6 +166,13 @@ def finish(
 def losses(folder: RunFolder, timeout: float, via: BrokerInfo | None = None) -> m.Losses:
     found: m.Losses = _ask(folder, m.GetLosses(1), timeout, via)
     return found
+
+
+def supervise(
+    folder: RunFolder, request: m.Supervise, timeout: float, via: BrokerInfo | None = None
+) -> Orders:
+    orders: Orders = _ask(folder, request, timeout, via).orders
+    return orders
 
 
 def judge_exits(

@@ -34,7 +34,7 @@ class Outcomes:
             self._registry.note_meant_closes(component, lives)
         if not request.ranks:
             return send(m.ExitVerdict(request.ticket, {}))
-        self._collector.inquire(lambda status: send(self._verdict(request, status)))
+        self._collector.inquire(lambda status: send(self.verdict(request, status)))
 
     def review(self) -> None:
         """A process that lives on has meant its close, unless a sibling's crash is the cause."""
@@ -47,7 +47,7 @@ class Outcomes:
         if not (run.stopping or run.waking or any(r.state in ("lost", "absent") for r in own)):
             self._registry.confirm_closes(component, ranks)
 
-    def _verdict(self, request: m.JudgeExits, status: Status) -> m.ExitVerdict:
+    def verdict(self, request: m.JudgeExits, status: Status) -> m.ExitVerdict:
         view, verdict = self._view, m.ExitVerdict(request.ticket, {})
         named = {name: set(ranks) for name, ranks in request.ranks.items()}
         run = ending_at(view.spec, view.run.job.end if view.run.job else 0)

@@ -8,7 +8,7 @@ no shard's last copy. A spare that takes the broker's disk can have the name in 
 - The spare rewinds the run, as it must while two silent holders may still acknowledge puts.
 """
 
-from gridlink.cluster.diagnosis.status import is_unfinished, progress
+from gridlink.cluster.diagnosis.status import is_unfinished, reached
 from gridlink.cluster.membership import TICK, BrokerRecord, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.placement import can_replace
@@ -57,8 +57,7 @@ class Vacancies:
         losses.ending = [record.card for broker, record in live if broker.health.ending]
         losses.working = view.run.waking or any(is_unfinished(view, each) for _, each in live)
         losses.missing, losses.unstarted = self._registry.missing(), self._unstarted()
-        checkpoints = [record.checkpoint for record in view.checkpointing()]
-        losses.reached = sum(checkpoints or progress(view, brokers).unput.values())
+        losses.reached = reached(view, brokers)
         return losses
 
     def note_silences(self) -> None:

@@ -30,6 +30,7 @@ def _portable(spec: ComponentSpec) -> dict[str, object]:
         optional=msgspec.UNSET,
         lost_reads=msgspec.UNSET,
         ok_statuses=msgspec.UNSET,
+        stalled=msgspec.UNSET,
         grids={},  # The ranks' grids are compared when they join.
         outputs={
             name: replace(output, fields=dict(sorted(output.fields.items())))

@@ -6,9 +6,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from gridlink.cluster.policy.diagnosis import diagnose
 from gridlink.errors import GridlinkError
 from gridlink.launch.tasks import Task
-from gridlink.wire.status import RankStatus, Status
+from gridlink.wire.job import Exit
+from gridlink.wire.status import Status
 
 _SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
 _OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)\))?")
@@ -26,7 +28,14 @@ NO_STEP = re.compile(
 _NO_SLURMD = re.compile(
     r"srun: error: Application launch failed: .*(?:[Cc]onnect|timed out|Zero Bytes)"
 )
-_INCURABLE = ("Deadlock", "OutOfRange", "ReplayMismatch")
+_OF_SLURM = re.compile(r"^[ \d:]*(?:srun: .*|slurmstepd.*|Terminated)$", re.MULTILINE)
+"""What it says as it ends the other ranks, in any order."""
+_FROM_OUTSIDE = (signal.SIGHUP, signal.SIGINT, signal.SIGKILL, signal.SIGTERM)
+_LONGEST_LINE, _MOST_ERRORS = 4000, 100
+_DETACHED = (
+    "A rank that starts again after its detach must end well too: have it test `link.detached` "
+    "after its join, and skip its gets."
+)
 _TRACEBACK = "Traceback (most recent call last):"
 _CHAINED = re.compile(rf"(?:following exception|exception occurred):\s+{re.escape(_TRACEBACK)}")
 
@@ -74,48 +83,53 @@ class Crash:
         number = -self.status if self.status < 0 else self.status - 128
         return signal.Signals(number) if number in list(signal.Signals) else None
 
-    def __str__(self) -> str:
+    @property
+    def advice(self) -> str:
+        """For a rank that has failed because it does not know that it had detached."""
+        return _DETACHED if "StepReleased" in self.words and "detached" in self.words else ""
+
+    @property
+    def what(self) -> str:
         if self.verdict:
-            return f"{self.task} {self.verdict}"
+            return self.verdict
         if self.killer:
-            return f"{self.task} was killed by {self.killer.name}"
-        return f"{self.task} exited with status {self.status}"
+            return f"was killed by {self.killer.name}"
+        return f"exited with status {self.status}"
+
+    def __str__(self) -> str:
+        return f"{self.task} {self.what}"
+
+
+def exit_of(crash: Crash, output: str, is_ok: bool = False) -> Exit:
+    """What the policy needs to know of it."""
+    last_line = _OF_SLURM.sub("", crash.words).strip().rpartition("\n")[2]
+    return Exit(
+        status=crash.status,
+        is_ok=is_ok,
+        what=crash.what,
+        last_line=re.sub(r"\d+", "", last_line)[-_LONGEST_LINE:],
+        complaint=crash.complaint[:_LONGEST_LINE],
+        errors=_own_errors(crash, output)[-_MOST_ERRORS:],
+        is_from_outside=crash.killer in _FROM_OUTSIDE,
+        lacks_steps="DataLost: " in crash.words,
+        is_unlaunched=crash.was_not_launched,
+        advice=crash.advice,
+    )
+
+
+def _own_errors(crash: Crash, output: str) -> list[tuple[str, int | None]]:
+    """A launcher's status may be that of the ranks that it killed, whose tracebacks come last."""
+    if crash.task.rank is not None:
+        if crash.killer not in (None, signal.SIGABRT):
+            return []
+        output = _CHAINED.sub("", output).rpartition(_TRACEBACK)[2]
+    found = _OWN.findall(_SECONDARY.sub("", output))
+    return [(name, int(time) if time else None) for name, time in found]
 
 
 def diagnosed(crash: Crash, output: str, status: Status | None) -> Crash:
-    """By what its ranks told their brokers as they left, or else by its `output`.
-
-    A model may log an error, go on, and die of something else. A launcher's status may be that of
-    the other ranks, which it killed, and their tracebacks follow that of the cause.
-    """
-    task, checkpoint, partings = crash.task, 0, set[str]()
-    reached = 0
-    if status:
-        own = [r for r in status.ranks if r.component == task.component]
-        ranks = [rank for rank in own if task.rank in (None, rank.rank)]
-        partings = {rank.parting for rank in ranks if rank.state != "absent"}
-        reached = min((rank.time or 0 for rank in ranks), default=0)
-        checkpoint = next(c.restart_time for c in status.components if c.name == task.component)
-        crash = replace(crash, place=f"{checkpoint} {_place(ranks)}")
-    if told := partings.intersection(_INCURABLE):
-        return replace(crash, error=max(told))
-    if task.rank is not None:
-        if any(partings) or crash.killer not in (None, signal.SIGABRT):
-            return crash
-        output = _CHAINED.sub("", output).rpartition(_TRACEBACK)[2]
-    found = _OWN.findall(_SECONDARY.sub("", output))
-    ahead = [(name, time) for name, time in found if not time or int(time) >= checkpoint]
-    if not ahead:
-        return crash
-    name, time = ahead[-1]
-    return replace(crash, error=name, doubtful=bool(time) and reached > int(time))
-
-
-def _place(ranks: list[RankStatus]) -> str:
-    """Its first unsaved put would not do, since that stands still all through a replay."""
-    joined = (rank for rank in ranks if not (rank.replaced or rank.state == "absent"))
-    first = max(joined, key=lambda rank: (rank.state != "closed", rank.away), default=None)
-    return f"{first.time} {first.inputs}" if first else "start"
+    found = diagnose(crash.task.key, _own_errors(crash, output), status)
+    return replace(crash, error=found.error, doubtful=found.doubtful, place=found.place)
 
 
 def root_cause(fatal: Crash, crashes: Sequence[Crash]) -> Crash:

@@ -8,6 +8,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
+from functools import cached_property
 from itertools import count
 from queue import SimpleQueue
 
@@ -25,10 +26,12 @@ from gridlink.launch.tasks import UNBOUND, Task, TaskProcess, tasks_of
 from gridlink.util.logs import tail
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo, RunFolder
+from gridlink.wire.job import Machine, Orders, TaskKey, TaskRecord
 
 log = logging.getLogger(__name__)
 
 MAX_DEATHS_A_MINUTE = 10
+_HERE = "this machine"
 
 
 class Launcher(ABC):
@@ -40,6 +43,8 @@ class Launcher(ABC):
     """Whether it has all of the run's tasks, and not one machine's share."""
     needs_commands = True
     """Without any, `gridlink up` would do as well."""
+    follows_policy = False
+    """Whether the coordinator decides when its tasks start, by `cluster.policy`."""
     heir = False
     """Whether it takes over from a launcher that was lost, in the middle of a job."""
 
@@ -58,7 +63,7 @@ class Launcher(ABC):
         folder.outwait_outages()
         self.news: SimpleQueue[None] = SimpleQueue()
         """Any thread or signal handler may wake the supervisor by this."""
-        self._id, self._numbers = 1 + secrets.randbits(62), count(1)
+        self.id, self._numbers = 1 + secrets.randbits(62), count(1)
 
     def tasks(self) -> list[Task]:
         components = self.run.components.items()
@@ -69,6 +74,24 @@ class Launcher(ABC):
                 unset = UNBOUND.keys() - {*os.environ, *(spec.env or ())}
                 task.variables = {**task.variables, **{name: UNBOUND[name] for name in unset}}
         return tasks
+
+    def machines(self) -> list[Machine]:
+        return [Machine(_HERE)]
+
+    def homes(self, task: Task) -> list[str]:
+        """The machine on which each of its ranks first starts."""
+        return [_HERE] * len(self.ranks([task])[task.component])
+
+    def task_for(self, order: TaskRecord) -> Task:
+        """The task that starts these ranks on the order's machines."""
+        return self._by_key[order.key]
+
+    @cached_property
+    def _by_key(self) -> dict[TaskKey, Task]:
+        return {task.key: task for task in self.tasks()}
+
+    def obey(self, orders: Orders) -> None:  # noqa: B027
+        """Do what the orders ask besides starting and ending tasks. They may be the last again."""
 
     def await_folder(self) -> None:  # noqa: B027
         """Wait for any locks that an earlier job's dead machines have left."""
@@ -105,15 +128,13 @@ class Launcher(ABC):
         launched = [name for name, spec in self.run.components.items() if job and spec.command]
         whole = [task.component for task in tasks if task.rank is None]
         number = next(self._numbers)
-        word = m.Relaunch(
-            1, self.ranks(tasks), self._id, number, launched, self.ranks(sound), whole
-        )
+        word = m.Relaunch(1, self.ranks(tasks), self.id, number, launched, self.ranks(sound), whole)
         spared = admin.tell(self.folder, word, timeout, self._via).ranks
         return [task for task in tasks if (task.rank or 0) in spared.get(task.component, ())]
 
     def announce_exits(self, tasks: Iterable[Task], timeout: float) -> None:
         """These have ended well. Raises `RunStopped` if the run was stopped first."""
-        word = m.Exited(1, self.ranks(tasks), self._id, next(self._numbers))
+        word = m.Exited(1, self.ranks(tasks), self.id, next(self._numbers))
         admin.tell(self.folder, word, timeout, self._via)
 
     def judge_exits(self, tasks: Iterable[Task], timeout: float) -> m.ExitVerdict:
@@ -234,6 +255,8 @@ class Launcher(ABC):
 
 
 class LocalLauncher(Launcher):
+    follows_policy = True
+
     def __init__(
         self,
         run: RunSpec,

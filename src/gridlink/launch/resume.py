@@ -27,7 +27,7 @@ from gridlink.wire.folder import RunFolder, RunManifest, scheduler_job
 log = logging.getLogger(__name__)
 
 _OF_PROCESSES = re.compile(
-    r"components\.[^.]+\.(command|starts_ranks|het_group|cwd|env|optional|ok_statuses)\b"
+    r"components\.[^.]+\.(command|starts_ranks|het_group|cwd|env|optional|ok_statuses|stalled)\b"
 )
 
 

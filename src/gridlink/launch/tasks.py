@@ -22,6 +22,7 @@ from gridlink.launch.strays import START, Strays, kill_orphans, new_start
 from gridlink.upgrade import EARLIER_GRIDS
 from gridlink.util.logs import open_log, tail
 from gridlink.wire.folder import RunFolder
+from gridlink.wire.job import TaskKey, task_name
 
 GRACE = 10.0
 """Seconds from SIGTERM to SIGKILL."""
@@ -54,8 +55,12 @@ class Task:
     doomed: bool = False
     """Its present life has lost a node, and its launcher would wait for that node to answer."""
 
+    @property
+    def key(self) -> TaskKey:
+        return self.component, self.rank
+
     def __str__(self) -> str:
-        return self.component if self.rank is None else f"{self.component} rank {self.rank}"
+        return task_name(self.key)
 
 
 def shell(command: str) -> list[str]:

@@ -47,6 +47,8 @@ class WaitCollector:
         self._view, self._brokers, self._registry = view, brokers, registry
         self._name, self._reasons = name, reasons
         self.headway = HeadwayLog(brokers)
+        self.mind_roots: Callable[[list[Root], Findings], None] = lambda *_: None
+        """It sees each whole survey first, and may put off the errors of those who wait."""
         self._round = 0
         self._asked: set[Broker] | None = None
         self._answers: dict[Broker, m.WaitReport] = {}
@@ -179,6 +181,8 @@ class WaitCollector:
                 report.reason = report.reason or reason
         graph = WaitForGraph(self._view, self._registry, findings, self._memory)
         roots, self._memory = graph.roots(), graph.memory
+        if not partial:
+            self.mind_roots(roots, findings)
         groups = _grouped(roots)
         self._calm = bool(roots) and all(root.kind in _CALM for root in roots)
         self._still_rest = 0.0 if partial else self._rest_if_still(roots, findings)

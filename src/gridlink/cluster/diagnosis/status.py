@@ -84,6 +84,12 @@ def progress(view: ClusterMetadata, brokers: Membership) -> ProgressSummary:
     return ProgressSummary.of(running, (pair for part in parts for pair in part.unput.items()))
 
 
+def reached(view: ClusterMetadata, brokers: Membership) -> int:
+    """A number that grows with what a next job need not repeat."""
+    checkpoints = [record.checkpoint for record in view.checkpointing()]
+    return sum(checkpoints or progress(view, brokers).unput.values())
+
+
 def is_unfinished(view: ClusterMetadata, record: BrokerRecord) -> bool:
     """A restart that another machine has called for takes its finish back."""
     if not record.card.share or record.generation < view.run.generation or record.given_up:

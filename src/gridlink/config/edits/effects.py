@@ -74,6 +74,7 @@ def with_settings(stored: RunSpec, run: RunSpec) -> RunSpec:
             detach_on_close=new.detach_on_close,
             optional=new.optional,
             ok_statuses=new.ok_statuses,
+            stalled=new.stalled,
             grids=matched(_settled, old.grids, new.grids),
             outputs=matched(output, old.outputs, new.outputs),
             inputs=matched(read, old.inputs, new.inputs),

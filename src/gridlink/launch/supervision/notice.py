@@ -1,7 +1,7 @@
 """Why the supervisor is ending its tasks, so that a viewer can tell its page before it goes."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from gridlink.wire.folder import RunFolder
@@ -18,6 +18,10 @@ def posted(folder: RunFolder, text: str) -> Iterator[None]:
     finally:
         with suppress(OSError):
             Path(folder.path, "notice").unlink()
+
+
+def rewinding(folder: RunFolder) -> AbstractContextManager[None]:
+    return posted(folder, "The run is being rewound, so its latest steps are abandoned.")
 
 
 def read(folder: RunFolder) -> str:

@@ -1,23 +1,18 @@
 """Whether a task that has crashed is worth starting again."""
 
-import re
 from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
-from signal import SIGHUP, SIGINT, SIGKILL, SIGTERM
 
 from gridlink.client import admin
 from gridlink.errors import GridlinkError
-from gridlink.launch.crash_report import Crash
+from gridlink.launch.crash_report import Crash, exit_of
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NO_ROOM
 
-_FROM_OUTSIDE = (SIGHUP, SIGINT, SIGKILL, SIGTERM)
 _PATIENCE = 2.0
 _LOST = "DataLost: "
-_OF_SLURM = re.compile(r"^[ \d:]*(?:srun: .*|slurmstepd.*|Terminated)$", re.MULTILINE)
-"""What it says as it ends the other ranks, in any order."""
 
 
 class RestartPolicy:
@@ -47,12 +42,12 @@ class RestartPolicy:
         tries = self.counts[crash.task]
         if tries >= self._most:
             return f"It had been restarted {tries} time{'' if tries == 1 else 's'}."
-        blameless = crash.complaint or crash.killer in _FROM_OUTSIDE or _LOST in crash.words
+        ending = exit_of(crash, "")
+        blameless = ending.complaint or ending.is_from_outside or ending.lacks_steps
         if crash.place and not (blameless or turned_away or crash.was_not_launched):
-            last_line = re.sub(
-                r"\d+", "", _OF_SLURM.sub("", crash.words).strip().rpartition("\n")[2]
-            )
-            if (signature := (crash.task, crash.status, last_line, crash.place)) in self._seen:
+            if (
+                signature := (crash.task, crash.status, ending.last_line, crash.place)
+            ) in self._seen:
                 return "It had been restarted, and crashed at the same step in the same way."
             self._seen.add(signature)
         self.counts.update(group)

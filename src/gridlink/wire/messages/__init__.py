@@ -17,6 +17,7 @@ from gridlink.wire.messages.requests import *
 from gridlink.wire.messages.shards import *
 from gridlink.wire.messages.speed import *
 from gridlink.wire.messages.syncs import *
+from gridlink.wire.messages.supervision import *
 from gridlink.wire.messages.voters import *
 
 

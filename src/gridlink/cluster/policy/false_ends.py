@@ -9,18 +9,24 @@ from gridlink.wire.status import RankStatus, Status
 
 
 class FalseEnds:
-    def __init__(self, run: RunSpec, models: Collection[str] = (), their_end: int = 0) -> None:
+    def __init__(
+        self,
+        run: RunSpec,
+        models: Collection[str] = (),
+        their_end: int = 0,
+        seen: Collection[tuple[str, int, int]] = (),
+    ) -> None:
         """These `models` have an end of their own, and take no other's close for one."""
         self._models, self._their_end = models, their_end
         self._specs, self._couplings = run.components, ClusterMetadata(run).couplings.values()
-        self._seen: set[tuple[str, int, int]] = set()
+        self.seen = set(seen)
         """The lives that have been replaced. A later close of one is void, and misleads nobody."""
 
     def misled(self, status: Status, producer: str, ranks: Collection[int]) -> list[Coupling]:
         """By these ranks, which are to restart."""
         own = [rank for rank in _ranks_of(producer, status) if rank.rank in ranks]
         found = list(self._misled(status, producer, own))
-        self._seen.update((producer, rank.rank, rank.life) for rank in own)
+        self.seen.update((producer, rank.rank, rank.life) for rank in own)
         if not self._specs[producer].checkpoint_every:  # Not every restart of it is recorded.
             return found
         spared = next(each.restarted_with for each in status.components if each.name == producer)
@@ -40,7 +46,7 @@ class FalseEnds:
 
     def _misled(self, status: Status, producer: str, own: list[RankStatus]) -> Iterator[Coupling]:
         """A reader that closed further back chose to."""
-        ended = [r for r in own if r.ended and (producer, r.rank, r.life) not in self._seen]
+        ended = [r for r in own if r.ended and (producer, r.rank, r.life) not in self.seen]
         detached = {component.name for component in status.components if component.detached}
         for coupling in self._couplings if ended else ():
             if coupling.producer != producer or coupling.consumer in detached:

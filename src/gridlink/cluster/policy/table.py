@@ -1,0 +1,135 @@
+"""The policy's table: the rules in their order, and those that begin and start a job's tasks."""
+
+from collections.abc import Callable
+from itertools import groupby
+
+from gridlink.cluster.policy import exits, failures
+from gridlink.cluster.policy.facts import Facts
+from gridlink.cluster.policy.false_ends import FalseEnds
+from gridlink.cluster.policy.turn import Act, Turn
+from gridlink.cluster.rewinding import time_text
+from gridlink.config.cuts import ending_at
+from gridlink.wire.job import FAILED, ComponentTries, JobRecord, Report, TaskRecord
+from gridlink.wire.records import POWER_CUT
+
+
+def first_record(report: Report) -> JobRecord:
+    """If the records were lost in mid-job, the launcher's processes count as earlier starts."""
+    starts = {each.task: each.start for each in report.processes}
+    tasks = [TaskRecord(*key, homes, start=starts.get(key, 0)) for key, homes in report.homes]
+    tries = {task.component: ComponentTries() for task in tasks}
+    return JobRecord(id=report.job, terms=report.terms, tasks=tasks, tries=tries)
+
+
+def decide(record: JobRecord, facts: Facts) -> list[Act]:
+    """Bring the record up to date, and give what must be committed with it."""
+    turn = Turn(record, facts)
+    for rule in RULES:
+        if record.outcome is None:
+            rule(turn)
+    return turn.acts
+
+
+def is_done(record: JobRecord, facts: Facts) -> bool:
+    """Whether every task has finished or was dropped, but for a viewer that outlives the job."""
+    return record.rewind_from is None and all(
+        task.state in ("finished", "dropped") or bool((each := facts.process(task)) and each.stays)
+        for task in record.tasks
+    )
+
+
+def follow_fence(turn: Turn) -> None:
+    """A job's beginning, a rewind and a power cut each start every task that has not left."""
+    record, run = turn.record, turn.facts.view.run
+    if record.fence == run.fence:
+        return
+    needs_rewind = False
+    if record.fence and run.history > record.history:
+        is_asked = record.rewind_from is not None
+        why = "The run recovers together. Rewound" if is_asked else "The run was rewound"
+        turn.say(f"{why} to {time_text(run.rewinds[-1])}. Every component starts again.")
+        record.rewind_from = None
+    elif record.fence and not record.is_starting_over:
+        if not all(turn.spec(task).can_restart for task in record.tasks):
+            return turn.end(FAILED, error=POWER_CUT)
+        turn.say("All the brokers stopped at once. Every component starts again.")
+        needs_rewind = turn.run.rewinds_by_itself
+    record.fence, record.history, record.is_starting_over = run.fence, run.history, True
+    turn.stop(record.tasks, job=True)
+    if needs_rewind:
+        turn.rewind()
+
+
+def follow_checkpoints(turn: Turn) -> None:
+    """A component's failures are forgotten once a restart would begin later than before."""
+    if not turn.facts.survey:  # Nothing has failed, so the record is spared a write.
+        return
+    view = turn.facts.view
+    times = {name: view.restart_time(name) for name in turn.run.components}
+    for name, tries in turn.record.tries.items():
+        reached = max(times.values()) if turn.run.rewinds_by_itself else times[name]
+        if reached > tries.checkpoint:
+            tries.checkpoint, tries.crashes = reached, []
+            for task in turn.tasks_of(name):
+                task.restarts = 0
+
+
+def recall_misled_readers(turn: Turn) -> None:
+    """A reader may have taken the close of a rank that now restarts for the end of its input."""
+    record, survey, job = turn.record, turn.facts.survey, turn.facts.view.run.job
+    if record.is_starting_over or not (survey and turn.has_fresh_survey):
+        return
+    restarting = turn.ranks(task for task in turn.tasks_in("pending") if turn.spec(task).outputs)
+    for producer, ranks in restarting.items():
+        tries = record.tries[producer]
+        seen = {(producer, *each) for each in tries.cleared.items()}
+        if job and job.end:
+            ends = FalseEnds(ending_at(turn.run, job.end), seen=seen)
+        else:
+            ends = FalseEnds(turn.run, record.terms.must_close, record.terms.their_end, seen)
+        readers = {each.consumer: None for each in ends.misled(survey.status, producer, ranks)}
+        tries.cleared = {rank: life for _, rank, life in sorted(ends.seen)}
+        for reader in readers:
+            spec, tasks = turn.run.components[reader], turn.tasks_of(reader)
+            if not (spec.command and spec.can_restart):
+                reason = (
+                    f"It had closed its link, which {reader} may have taken for the end, and "
+                    f"{reader} cannot start again in this job."
+                )
+                cause = "" if tries.last else f"{producer} must restart. "
+                return turn.end(FAILED, cause + reason, tries.last)
+            if any(task.state != "pending" for task in tasks):
+                turn.say(f"Restarting {reader}, which may have seen {producer} close.")
+                turn.stop(tasks)
+
+
+def start_pending(turn: Turn) -> None:
+    """A component's tasks start together, once their last processes are gone.
+
+    After a rewind all components do, since a process that is still starting would join anew.
+    """
+    record, facts = turn.record, turn.facts
+    if record.rewind_from is not None or not (record.is_starting_over or turn.has_fresh_survey):
+        return
+    pending = turn.tasks_in("pending")
+    for task in pending:
+        task.machines = [*map(turn.heir_of, task.machines)]
+
+    def is_held(task: TaskRecord) -> bool:
+        is_paused = facts.now < record.tries[task.component].not_before
+        return is_paused or task.key in facts.processes or facts.is_in_doubt(task)
+
+    for _, group in groupby(pending, lambda task: record.is_starting_over or task.component):
+        if not any(map(is_held, tasks := list(group))):
+            turn.start(tasks)
+    record.is_starting_over &= bool(turn.tasks_in("pending"))
+
+
+RULES: tuple[Callable[[Turn], None], ...] = (
+    follow_fence,
+    follow_checkpoints,
+    recall_misled_readers,
+    failures.mind_failures,
+    exits.finish_tasks,
+    start_pending,
+)

@@ -1,0 +1,175 @@
+"""One turn of the policy, and the few things that its rules can do."""
+
+import logging
+from collections.abc import Collection, Iterable
+
+from gridlink.cluster.policy.facts import Facts
+from gridlink.config.spec import ComponentSpec
+from gridlink.wire import messages as m
+from gridlink.wire.job import (
+    Crashed,
+    JobRecord,
+    Outcome,
+    TaskKey,
+    TaskRecord,
+    TaskState,
+    task_name,
+)
+from gridlink.wire.report import Failure
+
+Act = m.Relaunch | m.Exited | m.Detach | m.RollBack
+"""A change to the coordinator's other records. It is committed together with the job's."""
+_KEPT_LINES = 200
+
+
+class Turn:
+    """It changes nothing but `record` and `acts`. The facts stay as they were before those acts."""
+
+    def __init__(self, record: JobRecord, facts: Facts) -> None:
+        self.record, self.facts, self.run = record, facts, facts.view.spec
+        self.acts: list[Act] = []
+        self._replaced: set[TaskKey] = set()
+
+    def spec(self, task: TaskRecord) -> ComponentSpec:
+        return self.run.components[task.component]
+
+    def tasks_of(self, component: str) -> list[TaskRecord]:
+        return [task for task in self.record.tasks if task.component == component]
+
+    def tasks_in(self, *states: TaskState) -> list[TaskRecord]:
+        return [task for task in self.record.tasks if task.state in states]
+
+    def ranks(self, tasks: Iterable[TaskRecord]) -> dict[str, list[int]]:
+        ranks: dict[str, list[int]] = {}
+        for task in tasks:
+            own = range(self.spec(task).ranks) if task.rank is None else [task.rank]
+            ranks.setdefault(task.component, []).extend(own)
+        return ranks
+
+    def at_work(self) -> list[TaskRecord]:
+        """The tasks whose commands the job has yet to see the end of."""
+        seen = ((task, self.facts.process(task)) for task in self.tasks_in("pending", "started"))
+        return [task for task, each in seen if not (each and (each.exit or each.stays))]
+
+    @property
+    def has_fresh_survey(self) -> bool:
+        """Whether it began after the closes of every pending task had been made void."""
+        return self.facts.survey is not None and self.facts.survey.stops == self.record.stops
+
+    def say(self, line: str, level: int = logging.WARNING) -> None:
+        self.record.said = [*self.record.said[1 - _KEPT_LINES :], (level, line)]
+        self.record.said_count += 1
+
+    def end(
+        self,
+        status: int,
+        reason: str = "",
+        crash: Crashed | None = None,
+        error: Failure | None = None,
+    ) -> None:
+        self.record.outcome = self.record.outcome or Outcome(status, reason, crash, error)
+
+    def finish(self, tasks: Collection[TaskRecord], state: TaskState = "finished") -> None:
+        for task in tasks:
+            task.state = state
+        if tasks:
+            self.acts.append(m.Exited(0, self.ranks(tasks), self.record.id, 0))
+
+    def restart_group(self, task: TaskRecord) -> list[TaskRecord]:
+        """The tasks that must start again with this one."""
+        spec = self.spec(task)
+        return self.tasks_of(task.component) if spec.checkpoint_every or spec.outputs else [task]
+
+    def restart(self, task: TaskRecord, needs_rewind: bool = False) -> None:
+        """End a task that has failed, and all that must go back with it."""
+        self.stop(self.restart_group(task), failed=task)
+        if needs_rewind or self.spec(task).restarts_at_cut:
+            self.rewind()
+        elif self.facts.is_replayable and not self.record.is_starting_over:
+            self.say(
+                "Both copies of some steps are lost. Every component starts again from its "
+                "checkpoint."
+            )
+            self._start_over()
+            self.acts.append(m.RollBack(0, self.facts.view.run.generation))
+
+    def rewind(self) -> None:
+        """The launcher is ordered to make it once the tasks have ended."""
+        self.record.rewind_from = self.facts.view.run.history
+        self._start_over()
+
+    def _start_over(self) -> None:
+        self.record.is_starting_over = True
+        self.stop(self.tasks_in("started"))
+
+    def stop(
+        self, tasks: list[TaskRecord], failed: TaskRecord | None = None, job: bool = False
+    ) -> None:
+        """Make them pending, but for those whose ranks have left the run. `job` begins one anew."""
+        self.record.stops += 1
+        self._replace(tasks, failed, job)
+
+    def start(self, tasks: list[TaskRecord]) -> None:
+        """Their last processes may have joined after they were stopped, so those lives end too."""
+        self._replace(tasks)
+        for task in (each for each in tasks if each.state == "pending"):
+            task.state, task.start, task.is_awaited = "started", task.start + 1, False
+
+    def _replace(
+        self, tasks: list[TaskRecord], failed: TaskRecord | None = None, job: bool = False
+    ) -> None:
+        """End the ranks' present lives, so that no close of theirs ends a read."""
+        tasks = [task for task in tasks if job or task.key not in self._replaced]
+        if not (tasks or job):
+            return
+        sound = {task.key: task for task in tasks if task is not failed and self._is_sound(task)}
+        launched = [name for name, spec in self.run.components.items() if job and spec.command]
+        whole = [task.component for task in tasks if task.rank is None]
+        word = m.Relaunch(
+            0, self.ranks(tasks), self.record.id, 0, launched, self.ranks(sound.values()), whole
+        )
+        self.acts.append(word)
+        spared, done = self.facts.spared(word), []
+        for task in tasks:
+            if (task.rank or 0) not in spared.get(task.component, ()):
+                task.state = "pending"
+                self._replaced.add(task.key)
+            elif task.key not in sound:
+                name = task_name(task.key)
+                self.say(
+                    f"{name} has detached and finished, so it does not start again.", logging.INFO
+                )
+                done.append(task)
+        self.finish(done)
+        for state in (
+            "finished",
+            "dropped",
+        ):  # An exit counts only in the generation of its record.
+            self.finish([task for task in sound.values() if task.state == state], state)
+
+    def _is_sound(self, task: TaskRecord) -> bool:
+        """Whether it runs, or has ended as it should."""
+        ending = self.facts.exit(task)
+        return task.state != "pending" and not (ending and (ending.faults or not ending.is_ok))
+
+    def heir_of(self, machine: str) -> str:
+        while machine in self.record.heirs:
+            machine = self.record.heirs[machine]
+        return machine
+
+    def spare_for(self, machine: str) -> str | None:
+        """A machine of its kind that has no ranks, is to get none, and has not been avoided."""
+        homes = {home for task in self.record.tasks for home in task.machines}
+        taken = {*homes, *self.record.heirs, *self.record.heirs.values()}
+        kind = self.facts.machines[machine].kind
+        free = (each for each in self.facts.machines.values() if each.name not in taken)
+        return next((e.name for e in free if e.kind == kind and not e.is_in_doubt), None)
+
+    def can_leave(self, machine: str) -> bool:
+        return bool(machine and (machine in self.record.heirs or self.spare_for(machine)))
+
+    def avoid(self, machine: str) -> None:
+        """Give the machine an heir, if there is a spare. Its ranks move at their next start."""
+        if machine and machine not in self.record.heirs and (spare := self.spare_for(machine)):
+            self.record.heirs[machine] = spare
+            self.say(f"Ranks keep failing on {machine}. {spare} takes its place.")

@@ -1,0 +1,182 @@
+"""Runs the policy: gathers its facts, commits its record, and only then gives a launcher orders."""
+
+from collections.abc import Callable
+from functools import partial
+from math import inf
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from gridlink.cluster.diagnosis.collector import WaitCollector
+from gridlink.cluster.diagnosis.root_cause import Findings, Root
+from gridlink.cluster.diagnosis.status import reached
+from gridlink.cluster.generations import Generations
+from gridlink.cluster.hangs import Hangs
+from gridlink.cluster.membership import TICK, Membership
+from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.outcomes import Outcomes
+from gridlink.cluster.policy import table
+from gridlink.cluster.policy.exits import LEAST_PATIENCE
+from gridlink.cluster.policy.facts import Facts, Survey
+from gridlink.cluster.policy.turn import Act
+from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.cluster.write_batcher import WriteBatcher
+from gridlink.wire import messages as m
+from gridlink.wire.job import FAILED, JobRecord, Orders, Outcome, Process, Report, TaskKey
+from gridlink.wire.records import STOPPED
+from gridlink.wire.status import Status
+
+_KEY = "job"
+_STALL_TICKS = 10
+"""A commit that takes longer stops the policy's clock."""
+
+Send = Callable[[m.Reply], None]
+
+
+class JobSupervision:
+    def __init__(
+        self,
+        view: ClusterMetadata,
+        records: WriteBatcher,
+        brokers: Membership,
+        registry: RankRegistry,
+        collector: WaitCollector,
+        outcomes: Outcomes,
+        generations: Generations,
+    ) -> None:
+        self._view, self._records, self._brokers, self._registry = view, records, brokers, registry
+        self._collector, self._outcomes, self._generations = collector, outcomes, generations
+        self._record: JobRecord | None = records.load(_KEY, JobRecord).get("")
+        self._now = self._record.now if self._record else 0.0
+        self._heard = self._record.heard if self._record else 0
+        self._heard_at = self._now if self._record else -inf
+        self._exits: dict[TaskKey, tuple[Process, float]] = {}
+        """Each as it was last reported, and since when it has been so."""
+        self._commit: tuple[float | None, int] = None, 0
+        """When the batch that is being committed left, and the ticks that it has taken."""
+        self._hangs = Hangs(view, registry)
+        collector.mind_roots = self._mind_roots
+
+    def tick(self) -> None:
+        since, ticks = self._commit
+        is_same = since is not None and since == self._records.busy_since
+        self._commit = self._records.busy_since, ticks + 1 if is_same else 0
+        if self._commit[1] < _STALL_TICKS and not self._view.run.waking:
+            self._now += TICK
+
+    def begins_job(self, request: m.Supervise) -> bool:
+        """Records that lack what the launcher has been told are as good as none."""
+        record = self._record
+        return not record or record.id != request.report.job or record.version < request.version
+
+    def hear(self, request: m.Supervise, send: Send) -> None:
+        if self.begins_job(request) or not self._needs_survey(request.report):
+            return self._take_turn(request, send, None)
+        assert self._record
+        stops = self._record.stops
+
+        def surveyed(status: Status) -> None:
+            missing, hung = self._registry.missing(), self._hangs.hung()
+            judge = partial(self._outcomes.verdict, status=status)
+            self._take_turn(request, send, Survey(status, stops, missing, hung, judge))
+
+        # The holders must first have heard which lives are replaced.
+        self._records.after(partial(self._collector.inquire, surveyed))
+
+    def _needs_survey(self, report: Report) -> bool:
+        assert self._record
+        if any(each.exit for each in report.processes):
+            return True
+        restarts = not self._record.is_starting_over and self._has_pending()
+        has_trouble = bool(self._registry.missing() or self._hangs.hung())
+        return restarts or has_trouble or self._hangs.is_look_due(self._now)
+
+    def _has_pending(self) -> bool:
+        assert self._record
+        return any(task.state == "pending" for task in self._record.tasks)
+
+    def _mind_roots(self, roots: list[Root], findings: Findings) -> None:
+        """Without a launcher, nobody would restart a rank, so its partners get their error."""
+        record, run = self._record, self._view.run
+        is_heard = self._now - self._heard_at < max(self._view.spec.lost, LEAST_PATIENCE)
+        if record and record.fence == run.fence and is_heard:
+            self._hangs.mind(roots, findings, self._now)
+        else:
+            self._hangs.forget()
+
+    def _take_turn(self, request: m.Supervise, send: Send, survey: Survey | None) -> None:
+        run, report, before = self._view.run, request.report, b""
+        if run.stopping or self._has_outlived_its_run(request):
+            return self._records.after(partial(send, m.Failed(request.ticket, STOPPED)))
+        if run.waking:  # It has begun to since the request came, and the launcher will ask again.
+            return None
+        if self.begins_job(request):
+            self._record, self._heard, self._exits = table.first_record(report), 0, {}
+            self._record.version, self._record.said_count = request.version, request.said_count
+        else:
+            before = msgpack.encode(self._record)
+        record = self._record
+        assert record
+        if request.number < self._heard:
+            return None
+        self._heard, self._heard_at = request.number, self._now
+        for component, lives in report.closes.items():
+            self._registry.note_meant_closes(component, lives)
+        facts = self._facts(report, survey)
+        for act in table.decide(record, facts):
+            if isinstance(reply := self._carry_out(act), m.Failed):
+                record.outcome = record.outcome or Outcome(FAILED, error=reply.failure)
+        if msgpack.encode(record) != before:
+            record.version, record.heard, record.now = record.version + 1, self._heard, self._now
+            self._records.write(_KEY, record)
+        orders = self._orders(record, facts, request.said_count)
+        self._records.after(partial(send, m.SuperviseReply(request.ticket, orders)))
+
+    def _has_outlived_its_run(self, request: m.Supervise) -> bool:
+        """Whether the run was stopped and started again since the launcher's job began."""
+        run, record = self._view.run, self._record
+        if record is None or record.id != request.report.job:
+            return False
+        return record.fence < run.fence and run.fenced_by == "down"
+
+    def _facts(self, report: Report, survey: Survey | None) -> Facts:
+        exits = {each.task: each for each in report.processes if each.exit}
+        known = {key: at for key, (each, at) in self._exits.items() if exits.get(key) == each}
+        self._exits = {key: (each, known.get(key, self._now)) for key, each in exits.items()}
+        return Facts(
+            now=self._now,
+            view=self._view,
+            machines={each.name: each for each in report.machines},
+            processes={each.task: each for each in report.processes},
+            reported_at={key: known.get(key) for key in exits},
+            survey=survey,
+            spared=self._registry.spared,
+            is_replayable=self._generations.is_replayable(),
+        )
+
+    def _carry_out(self, act: Act) -> m.Reply | None:
+        if isinstance(act, m.RollBack):
+            self._generations.roll_back(act.generation)
+            return None
+        if isinstance(act, m.Detach):
+            return self._registry.detach(act)
+        return self._registry.hear_supervisor(act)
+
+    def _orders(self, record: JobRecord, facts: Facts, said_count: int) -> Orders:
+        """A copy, since the record may have changed again by the time that it is committed."""
+        lingers = any(t.state == "pending" and t.key in facts.processes for t in record.tasks)
+        unsaid = min(record.said_count - said_count, len(record.said))
+        return Orders(
+            version=record.version,
+            tasks=[replace(task) for task in record.tasks],
+            heirs=dict(record.heirs),
+            is_rewinding=record.is_starting_over
+            and (record.rewind_from is not None or self._view.run.fenced_by == "rewind"),
+            rewind_from=None if lingers else record.rewind_from,
+            said=record.said[len(record.said) - unsaid :],
+            said_count=record.said_count,
+            is_settled=not (self._has_pending() or any(map(facts.exit, record.tasks))),
+            is_done=table.is_done(record, facts),
+            outcome=record.outcome,
+            reached=reached(self._view, self._brokers),
+        )
