@@ -1,0 +1,73 @@
+# One policy for supervision
+
+**Problem.** Puts and gets held under 2,705 new faults. Supervision did not. Each of these took one ordinary fault in 0.7.0:
+
+| Fault | What happened |
+| --- | --- |
+| A model hangs | Its partners raised `PeerStalled`, which named it. They were restarted five times, and the job gave 1 |
+| A link is down for 8 s, and there is a spare | All work since the checkpoint was thrown away |
+| A node is sick, or has 20 s of file errors | Two crashes on one node passed for the model's bug. The chain ended beside an idle spare |
+| Slurm's controller is away for 20 s | The chain ended |
+
+Each launcher had its own rules, in a class that slept, asked and decided by turns. No simulator could drive it, so its
+rules had met only the faults that somebody had scripted with real processes.
+
+**Decision.** The coordinator decides, and launchers only make their processes match its record.
+
+| File | Job |
+| --- | --- |
+| `wire/job.py` | The record, a launcher's report, and its orders |
+| `cluster/policy/` | `table.RULES`, in order. Facts and the record go in; the next record and a list of acts come out. No I/O |
+| `cluster/supervision.py` | Gathers the facts, and commits the record before it answers |
+| `cluster/hangs.py` | Which ranks hang |
+| `launch/supervision/loop.py` | Report, end what is not wanted, start what is. The simulator runs this same file |
+
+## Who decides
+
+| Option | Why not |
+| --- | --- |
+| Mend each launcher's rules | Three copies of each fix, and still outside the simulator |
+| Move only the verdict on exits to the coordinator | 0.7.0 did that. Every launcher kept its rules |
+| Elect a supervisor among the launchers | It needs a second election and records of its own, and polls for facts that are stale when it acts |
+| **The coordinator** | It has the ranks' lives, the waits and the silences already, and commits a restart together with the lives that it ends |
+
+A sketch of the rules was first played against a toy job, with scripted cases and random faults. The toy checked the decisions,
+but not how the facts are gathered. Every change below came from that gathering.
+
+## Where the build differs from the sketch
+
+| The sketch | Built, and why |
+| --- | --- |
+| Seven states for each rank | Four for each task: `pending`, `started`, `finished`, `dropped`. Joined, closed and left are facts that the rank registry has. A copy in the job's record would have cost a write at each join, and could disagree |
+| A turn at every tick | A turn at each report. A verdict needs a survey that began after the exit was seen, and only a report can say when that was. A launcher with no news reports once a second, which writes nothing |
+| A restart is one step | It is two turns. The first ends the lives, so that their closes are void. The second has a survey from after that, finds the readers that a close has misled, and starts. No exit counts as a finish between the two, since that would make a misled reader's detach final |
+| A peer's error gives 75 beyond `--restarts` | Only on several machines, and only for a wait that no crash explains. `EndOfStream` or a named crash would meet the next job too |
+| A hang is a rank's idle time | It counts from the first survey that finds the rank at the same step, and by a clock that stops while the records take no writes. That one rule covers a debugger and a stalled store. The price is that a hang is found a second or two later: at 10 to 11 s with a limit of 8 s |
+| Partners get `PeerStalled` as the hang is found | They get none while a launcher is heard from. Otherwise they restart too, and lose their own work since the checkpoint |
+
+A deposed coordinator can still answer, since an empty batch proves nothing. Its orders would end the present start and begin an
+earlier one. So orders carry the record's version, and a launcher ignores older ones. A record that is older than what the launcher has seen
+begins the job anew, and that write fails if the coordinator is deposed.
+
+## Hangs that are left to the user
+
+A rank that holds up only puts is waited for, unless its component has its own `stalled`. The simulator's first 130 seeds had two such hangs in
+a *model*, whose partners had read ahead by a lag. Restarting every model that holds up a put was rejected: one that reads daily and computes for
+an hour at the month's end worked in 0.7.0, and would now be killed twice and blamed.
+
+The first build looked at a component's own limit only while some call waited for it. A reader that hung at its last step then held the job for ever.
+A job with such a limit now takes a survey four times within it.
+
+## Checked
+
+`tests/simulator/launching.py` runs the real loop against the real coordinator, with late reports, and with the usual faults besides hangs, hidden
+crashes, rewinds and power cuts. It asserts three things. `test_supervision.py` removes a rule for each, and sees it break.
+
+- A job gives 0 only if every rank has finished.
+- No fault within the promises ends a job.
+- No component restarts unless it had a fault, was misled by a close, or the whole run goes back.
+
+Seed 158 first broke the third: a rank was restarted after its machine had been cut off for 0.6 of `lost`. That is the documented rule for a rank that
+others wait for, so the check now counts half of `lost` without a network as a fault of that rank's component.
+
+The simulator's older worlds still restart ranks by themselves. Their faults choose the moment and the values of each new life, which a policy would not.
