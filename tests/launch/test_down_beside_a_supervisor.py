@@ -64,16 +64,19 @@ gridlink.join("ocean", grid=gridlink.Grid.rectilinear([0, 180, 360], [-90, 0, 90
 """
 
 
-def test_a_stop_while_an_exit_is_judged_lets_a_closed_rank_finish(start_run):
-    class Overtaken(LocalLauncher):
-        def judge_exits(self, *arguments):
-            local.down(self.folder)
-            return super().judge_exits(*arguments)
+def test_a_stop_while_an_exit_is_judged_lets_a_closed_rank_finish(start_run, monkeypatch):
+    def overtaken(folder, request, *rest, real=admin.supervise):
+        if any(process.exit for process in request.report.processes):
+            stops.append(local.down(folder))
+        return real(folder, request, *rest)
 
+    stops = []
+    monkeypatch.setattr(admin, "supervise", overtaken)
     text = '[components.ocean]\nranks = 1\ncommand = "python ocean.py"\n'
     run = start_run(text + 'outputs.out = { every = 1, fields = ["x"] }', up=False)
     (run.path / "ocean.py").write_text(CLOSING)
-    assert run_job(Overtaken(run.spec, run.folder), cwd=run.path) == 0
+    assert run_job(LocalLauncher(run.spec, run.folder), cwd=run.path) == 0
+    assert stops
 
 
 @pytest.mark.parametrize("finished", [True, False])

@@ -23,8 +23,10 @@ def test_a_rank_that_never_gets_through_its_restart_ends_the_wait_at_stalled(sta
     run = start_run(text.replace(MODEL, f"[ -e ocean.0.reads ] && sleep 600; {MODEL}"), up=False)
     (run.path / "crash-ocean-0-6").touch()
     supervisor = run.start(gridlink_command("run", run.file, "--dir", run.dir))
-    wait_until(lambda: "PeerStalled: atmosphere rank 0" in supervisor.output)
+    assert supervisor.wait() == 1
+    assert "RunFailed: ocean rank 0 has not joined for " in supervisor.output
     assert "PeerLost" not in supervisor.output
+    assert supervisor.output.count("atmosphere 0 begins") == 1
 
 
 def test_a_healthy_rank_is_told_that_its_component_restarts_and_is_not_blamed(start_run):

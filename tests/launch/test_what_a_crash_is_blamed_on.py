@@ -7,9 +7,9 @@ import pytest
 
 import gridlink
 from gridlink.client.calls.exit_cause import exit_cause
+from gridlink.cluster.policy.false_ends import FalseEnds
 from gridlink.config.runfile import load
 from gridlink.launch.crash_report import Crash, diagnosed
-from gridlink.cluster.policy.false_ends import FalseEnds
 from gridlink.launch.tasks import tasks_of
 from gridlink.wire.status import RankStatus, Status
 from tests.harness import gridlink_command

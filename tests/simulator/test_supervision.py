@@ -80,7 +80,18 @@ def test_only_the_hung_model_restarts_and_its_partners_get_no_error(caplog):
     world = job(lambda world: hang(world, OTHER, since=6))
     assert (world.launcher.status, restarted(world)) == (0, {"ocean"})
     assert not any(life.last_error for life in world.rank_lives if life.key[0] != "ocean")
-    assert "ocean rank 1 has hung: rank 1 has made no call for 3" in caplog.text
+    assert "ocean rank 1 has made no call for 3" in caplog.text
+
+
+@pytest.mark.parametrize("whole", [(), ("ocean",)])
+def test_a_rank_that_never_joins_is_restarted_in_place_of_its_partners(whole):
+    def story(world):
+        world.struck.add("ocean")
+        world.ranks[OTHER].pause()
+
+    world = job(story, whole=whole)
+    assert (world.launcher.status, restarted(world)) == (0, {"ocean"})
+    assert not any(life.last_error for life in world.rank_lives if life.key[0] != "ocean")
 
 
 @pytest.mark.parametrize(("key", "seconds"), [(OTHER, STALLED - 2), (ARCHIVE, 4 * STALLED)])
@@ -106,10 +117,10 @@ def test_a_debugger_on_one_rank_stops_the_whole_components_clock(monkeypatch):
     """Its peer waits for it in MPI, and is the one that the air waits for."""
     real = hangs.Hangs.mind
 
-    def mind(self, roots, findings, now):
+    def mind(self, roots, findings, task_of, now):
         if now < 3 * STALLED and OCEAN in findings.ranks:
             findings.ranks[OCEAN].reason = hangs.SUSPENDED
-        real(self, roots, findings, now)
+        real(self, roots, findings, task_of, now)
 
     monkeypatch.setattr(hangs.Hangs, "mind", mind)
     world = job(lambda world: busy(world, OTHER, 3.5 * STALLED))
@@ -239,7 +250,13 @@ def has_no_use_for_spares(patch):
 
 
 def takes_any_wait_for_a_hang(patch):
-    patch.setattr(hangs.Hangs, "hung", lambda self: dict.fromkeys(self._stood_since, 1.0))
+    real = hangs.Hangs.mind
+
+    def mind(self, *arguments):
+        real(self, *arguments)
+        self.found = dict.fromkeys(self._stood_since, hangs.Hang(1, "is slow"))
+
+    patch.setattr(hangs.Hangs, "mind", mind)
     return lambda world: busy(world, OTHER, 10)
 
 

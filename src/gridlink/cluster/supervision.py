@@ -76,7 +76,7 @@ class JobSupervision:
         stops = self._record.stops
 
         def surveyed(status: Status) -> None:
-            missing, hung = self._registry.missing(), self._hangs.hung()
+            missing, hung = self._registry.missing(), self._hangs.found
             judge = partial(self._outcomes.verdict, status=status)
             self._take_turn(request, send, Survey(status, stops, missing, hung, judge))
 
@@ -88,7 +88,7 @@ class JobSupervision:
         if any(each.exit for each in report.processes):
             return True
         restarts = not self._record.is_starting_over and self._has_pending()
-        has_trouble = bool(self._registry.missing() or self._hangs.hung())
+        has_trouble = bool(self._registry.missing() or self._hangs.found)
         return restarts or has_trouble or self._hangs.is_look_due(self._now)
 
     def _has_pending(self) -> bool:
@@ -100,9 +100,12 @@ class JobSupervision:
         record, run = self._record, self._view.run
         is_heard = self._now - self._heard_at < max(self._view.spec.lost, LEAST_PATIENCE)
         if record and record.fence == run.fence and is_heard:
-            self._hangs.mind(roots, findings, self._now)
+            tasks = {task.key: task for task in record.tasks}
+            self._hangs.mind(
+                roots, findings, lambda key: tasks.get(key) or tasks.get((key[0], None)), self._now
+            )
         else:
-            self._hangs.forget()
+            self._hangs.found = {}
 
     def _take_turn(self, request: m.Supervise, send: Send, survey: Survey | None) -> None:
         run, report, before = self._view.run, request.report, b""

@@ -31,7 +31,8 @@ def judged(turn: Turn) -> list[tuple[TaskRecord, Faults]]:
         return []
     verdict = judge(turn, [task for task, _ in exits])
     for task, ending in exits:
-        is_early = not verdict.sure and facts.exit_age(task) < max(turn.run.lost, LEAST_PATIENCE)
+        is_known = verdict.sure or ending.faults
+        is_early = not is_known and facts.exit_age(task) < max(turn.run.lost, LEAST_PATIENCE)
         # Its daemon may have joined since the launcher looked, which the next report would show.
         is_early |= ending.has_daemons and facts.reported_at[task.key] is None
         if is_early or facts.is_in_doubt(task):

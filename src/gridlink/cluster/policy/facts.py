@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire import messages as m
@@ -9,6 +10,13 @@ from gridlink.wire.job import Exit, Machine, Process, TaskKey, TaskRecord
 from gridlink.wire.status import Status
 
 Rank = tuple[str, int]
+
+
+class Hang(NamedTuple):
+    start: int
+    """Of the rank's task."""
+    what: str
+    """It follows the rank's name in a sentence."""
 
 
 @dataclass(frozen=True)
@@ -20,8 +28,7 @@ class Survey:
     """The record's, when it began."""
     missing: list[Rank]
     """The ranks that others wait for, and that have long had no process."""
-    hung: Mapping[Rank, float]
-    """The ranks that hang, with the seconds for which they have made no call."""
+    hung: Mapping[Rank, Hang]
     judge: Callable[[m.JudgeExits], m.ExitVerdict]
 
 

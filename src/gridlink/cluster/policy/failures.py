@@ -49,22 +49,22 @@ def _failures(turn: Turn) -> Iterator[_Failure]:
             who = f"its rank {rank} " * (task.rank is None)
             text = f"gave the status {ending.status}, but {who}{what}"
             yield _failure(turn, task, ending, text, remedy)
-    unseen = dict.fromkeys(facts.survey.missing, ("has left the run", ""))
-    for key, seconds in facts.survey.hung.items():
-        unseen[key] = f"has made no call for {seconds:.0f} s", _IF_SLOW
+    missing, hung = set(facts.survey.missing), facts.survey.hung
     for task in turn.record.tasks:
         if not (process := facts.process(task)) or facts.is_in_doubt(task):
             continue
         if process.exit and not process.exit.is_ok:
             yield _failure(turn, task, process.exit, process.exit.what)
-        elif unseen and not process.exit and turn.spec(task).can_restart:
-            ranks = turn.ranks([task])[task.component]
-            if own := [rank for rank in ranks if (task.component, rank) in unseen]:
-                what, remedy = unseen[task.component, own[0]]
-                state = "has hung:" if remedy else "has not exited, though"
-                yield _failure(
-                    turn, task, _RUNNING, f"{state} rank {own[0]} {what}", remedy, own[0]
-                )
+        elif (missing or hung) and turn.spec(task).can_restart:
+            keys = [(task.component, rank) for rank in turn.ranks([task])[task.component]]
+            stuck = [key for key in keys if key in hung and hung[key].start == task.start]
+            if not process.exit and (gone := [key[1] for key in keys if key in missing]):
+                what = f"has not exited, though rank {gone[0]} has left the run"
+                yield _failure(turn, task, _RUNNING, what, rank=gone[0])
+            elif stuck and (task.is_awaited or not process.exit):
+                who = f"has hung, since its rank {stuck[0][1]} " * (task.rank is None)
+                what = who + hung[stuck[0]].what
+                yield _failure(turn, task, _RUNNING, what, _IF_SLOW, stuck[0][1])
 
 
 def _failure(
@@ -75,7 +75,8 @@ def _failure(
     is_refused = found.error == "ReplayMismatch" or ending.lacks_steps
     needs_rewind = turn.run.rewinds_by_itself and is_refused
     is_blameless = ending.complaint or ending.is_from_outside or ending.lacks_steps or needs_rewind
-    signature = "" if is_blameless else f"{ending.status} {ending.last_line} {found.place}"
+    manner = re.sub(r"\d+", "", what)
+    signature = "" if is_blameless else f"{manner} {ending.status} {ending.last_line} {found.place}"
     index = 0 if task.rank is not None else found.rank if rank is None else rank
     machine = task.machines[index] if task.machines else ""
     crash = Crashed(task.key, task.start, what, remedy, signature, machine, turn.facts.now)
