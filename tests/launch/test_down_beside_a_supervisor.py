@@ -5,6 +5,7 @@ from contextlib import nullcontext
 import pytest
 
 from gridlink import RunStopped
+from gridlink.client import admin
 from gridlink.launch import local
 from gridlink.launch.launcher import LocalLauncher
 from gridlink.launch.supervisor import AT_CUT
@@ -82,6 +83,8 @@ def test_a_stop_while_an_exit_is_judged_lets_a_closed_rank_finish(start_run, mon
 @pytest.mark.parametrize("finished", [True, False])
 def test_a_machine_that_comes_back_to_a_finished_job_has_not_failed(start_run, finished):
     class Late(LocalLauncher):
+        follows_policy = False  # as a machine with a share
+
         def announce_relaunch(self, *_):
             local.down(self.folder)
             raise RunStopped("the run was stopped.")
@@ -97,6 +100,8 @@ def test_a_machine_that_comes_back_to_a_finished_job_has_not_failed(start_run, f
 @pytest.mark.parametrize("has_ranks", [True, False])
 def test_such_a_machine_does_not_take_a_job_of_a_chain_for_the_last(start_run, has_ranks):
     class Late(LocalLauncher):
+        follows_policy = False  # as a machine with a share
+
         def tasks(self):
             return super().tasks() if has_ranks else []
 
