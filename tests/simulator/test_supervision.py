@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from gridlink.client import admin
 from gridlink.cluster import hangs
+from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.policy import exits, failures
 from gridlink.config.spec import RunSpec
+from gridlink.launch.supervision import loop
 from gridlink.wire.job import Exit
 from tests.simulator import faults, launching, together
 from tests.simulator.clock import Breach, sleep, until
@@ -193,6 +195,20 @@ def test_a_fault_that_can_be_outwaited_costs_no_restart(fault):
 
     world = job(story)
     assert (world.launcher.status, restarted(world)) == (0, set())
+
+
+def test_a_hang_is_mended_though_each_survey_outlasts_the_launchers_glance(monkeypatch):
+    monkeypatch.setattr(loop, "_GLANCE", 0.3)
+    monkeypatch.setattr(WaitCollector, "collect", slowly(WaitCollector.collect, 0.5))
+    world = job(lambda world: hang(world, OTHER, since=6))
+    assert (world.launcher.status, restarted(world)) == (0, {"ocean"})
+
+
+def slowly(collect, seconds):
+    def late(collector, broker, answer):
+        collector._brokers._records._env.later(seconds, lambda: collect(collector, broker, answer))
+
+    return late
 
 
 def crash_after_the_close(world):

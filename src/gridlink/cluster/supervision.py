@@ -19,7 +19,7 @@ from gridlink.cluster.policy import table
 from gridlink.cluster.policy.exits import LEAST_PATIENCE
 from gridlink.cluster.policy.facts import Facts, Survey
 from gridlink.cluster.policy.turn import Act
-from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
 from gridlink.wire.job import FAILED, JobRecord, Orders, Outcome, Process, Report, TaskKey
@@ -70,7 +70,9 @@ class JobSupervision:
         return not record or record.id != request.report.job or record.version < request.version
 
     def hear(self, request: m.Supervise, send: Send) -> None:
-        if self.begins_job(request) or not self._needs_survey(request.report):
+        if not self._fits(request.report):
+            return send(refusal(request, "This launcher's tasks are not those of the run."))
+        if self.begins_job(request) or not self._needs_survey(request):
             return self._take_turn(request, send, None)
         assert self._record
         stops = self._record.stops
@@ -83,9 +85,22 @@ class JobSupervision:
         # The holders must first have heard which lives are replaced.
         self._records.after(partial(self._collector.inquire, surveyed))
 
-    def _needs_survey(self, report: Report) -> bool:
+    def _fits(self, report: Report) -> bool:
+        specs, machines = self._view.spec.components, {each.name for each in report.machines}
+        return all(
+            name in specs
+            and (rank is None or 0 <= rank < specs[name].ranks)
+            and len(homes) in (0, specs[name].ranks if rank is None else 1)
+            and machines.issuperset(homes)
+            for (name, rank), homes in report.homes
+        )
+
+    def _needs_survey(self, request: m.Supervise) -> bool:
+        """A launcher that has missed some orders gets them first: a survey may outlast its wait."""
         assert self._record
-        if any(each.exit for each in report.processes):
+        if request.version < self._record.version:
+            return False
+        if any(each.exit for each in request.report.processes):
             return True
         restarts = not self._record.is_starting_over and self._has_pending()
         has_trouble = bool(self._registry.missing() or self._hangs.found)

@@ -1,8 +1,8 @@
 """A supervised job: the coordinator's record of it, launchers' reports, and their orders."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from gridlink.wire.report import Failure
 
@@ -17,6 +17,9 @@ TaskState = Literal["pending", "started", "finished", "dropped"]
 - `finished`: each of its ranks has joined, and has itself ended well.
 - `dropped`: it has failed, and the job goes on without it.
 """
+
+Count = Annotated[int, Meta(ge=0, le=1 << 62)]
+"""One that the coordinator adds to. Past 64 bits, its record could never be stored again."""
 
 FAILED, NEXT_JOB = 1, 75
 
@@ -161,7 +164,7 @@ class Process(Struct, frozen=True, array_like=True):
     """One start of a task. It is reported until the orders no longer want it, and it has ended."""
 
     task: TaskKey
-    start: int
+    start: Count
     exit: Exit | None = None
     stays: bool = False
     """It is a viewer whose inputs have ended, and which may outlive the job."""
