@@ -16,8 +16,8 @@ from gridlink.wire.messages.replication import *
 from gridlink.wire.messages.requests import *
 from gridlink.wire.messages.shards import *
 from gridlink.wire.messages.speed import *
-from gridlink.wire.messages.syncs import *
 from gridlink.wire.messages.supervision import *
+from gridlink.wire.messages.syncs import *
 from gridlink.wire.messages.voters import *
 
 
