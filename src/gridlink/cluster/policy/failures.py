@@ -119,7 +119,7 @@ def _why_not_again(turn: Turn, failure: _Failure) -> str:
         return "A restart would wait for the same consumer."
     if task.restarts >= turn.record.terms.restarts:
         return _restarted(task)
-    if same := _alike(turn, crash):
+    if not ending.is_unlaunched and (same := _alike(turn, crash)):
         has_paused = turn.facts.now >= same[0].at + _pause(turn)
         has_moved = any(each.machine != crash.machine for each in same)
         if has_paused and (has_moved or not turn.can_leave(crash.machine)):
