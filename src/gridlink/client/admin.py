@@ -10,6 +10,7 @@ from typing import Any, Literal
 
 import msgspec
 import numpy as np
+from xxhash import xxh3_128_digest
 
 from gridlink.client.net.caller import calling
 from gridlink.client.net.discovery import RunLocator
@@ -22,8 +23,9 @@ from gridlink.grids.arrays import Bools
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
 from gridlink.plan.footprint import expand
+from gridlink.plan.grid_assembly import assembled
 from gridlink.plan.registration import Registration
-from gridlink.plan.registration_set import unpack_registrations, whole_grid
+from gridlink.plan.registration_set import unpack_registrations
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.summary import storage_advice, summarize, worst_disk
 from gridlink.util.checked_json import checked, with_digest
@@ -369,10 +371,25 @@ def grid(folder: RunFolder, component: str, grid_name: str = "", timeout: float 
         if failure := view.failure(component):
             raise failure.error()
         with suppress(Timeout):
-            if ranks := registrations(folder, view, component):
-                return whole_grid(ranks, grid_name)
+            return _grid(folder, view, component, grid_name)
         time.sleep(0.2)
     raise Timeout(f"{component} has not joined within {timeout:g} s.", component)
+
+
+def _grid(folder: RunFolder, view: ClusterMetadata, component: str, name: str) -> Grid:
+    """Raises `Timeout` until all its ranks have joined. Only a new start can change their cells."""
+    shards, footprints = view.components[component].shards, view.footprints.get(component, {})
+
+    def fetch() -> Iterator[list[Registration]]:
+        for body in _answers(folder, view, component, "registrations", component, 10):
+            if body is None:
+                raise Timeout(f"{component} has not joined.")
+            yield [*unpack_registrations(body.data).values()]
+
+    if not shards or shards.keys() - footprints.keys():
+        raise Timeout(f"{component} has not joined.")
+    origin = view.run.generation, view.run.history, sorted(footprints.items())
+    return assembled(folder.path, component, name, xxh3_128_digest(codec.encode(origin)), fetch)
 
 
 def registrations(folder: RunFolder, view: ClusterMetadata, component: str) -> list[Registration]:
@@ -404,15 +421,23 @@ def _inspect(
 ) -> list[Body] | None:
     """An answer from each of the component's shards, or None if one has none yet."""
     bodies = []
-    for shard in view.components[component].shards:
-        placement = view.placements.get(shard)
-        if placement is None or placement.lost or not placement.complete:
-            return None
-        request = m.Inspect(what, name, shard=shard, ticket=1)
-        if (body := _ask_shard(folder, view.placements, request, timeout)) is None:
+    for body in _answers(folder, view, component, what, name, timeout):
+        if body is None:
             return None
         bodies.append(body)
     return bodies or None
+
+
+def _answers(
+    folder: RunFolder, view: ClusterMetadata, component: str, what: Any, name: str, timeout: float
+) -> Iterator[Body | None]:
+    for shard in view.components[component].shards:
+        placement = view.placements.get(shard)
+        if placement is None or placement.lost or not placement.complete:
+            yield None
+        else:
+            request = m.Inspect(what, name, shard=shard, ticket=1)
+            yield _ask_shard(folder, view.placements, request, timeout)
 
 
 def _as_schedules(bodies: list[Body] | None) -> Iterator[ShardSchedule]:

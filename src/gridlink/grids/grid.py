@@ -2,14 +2,13 @@
 
 import math
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from copy import copy
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Literal, cast
 
 import numpy as np
-import xxhash
 from msgspec import UNSET, structs
 from numpy.typing import ArrayLike, NDArray
 
@@ -25,13 +24,15 @@ from gridlink.grids.arguments import (
     per_cell,
 )
 from gridlink.grids.arrays import Bools, Floats, Ints, distinct, locate
+from gridlink.grids.block_file import BlockFile
 from gridlink.grids.cells import Cells
 from gridlink.grids.centres import refusal_of_centres
 from gridlink.grids.copies import Copies
+from gridlink.grids.digest import digest_of
 from gridlink.grids.edges import numbers
 from gridlink.grids.index import LazyIndex
 from gridlink.grids.labelled import check_arguments
-from gridlink.grids.mapped import Mapped, read_once
+from gridlink.grids.mapped import Mapped, read_once, repeats_in
 from gridlink.grids.readings import replaceable, replaced
 
 _SMALL = 1 << 18
@@ -78,7 +79,9 @@ class Grid:
         """Whether its mask also cuts a region out of a larger grid, and so is no coast."""
         self._copies: Copies | None = None
         self._mapped: Mapped | None = None
-        """If the arrays lie in the run's copy, `_mend` must come before any read of them."""
+        """If the arrays lie in the run's copy, `_check_copy` must come before any read of them."""
+        self._remake: Callable[[], Grid] | None = None
+        """Makes the grid without that copy."""
         self.standing_copy: Literal["owned", "first", "first, unchecked"] = "owned"
         """Which one counts, of a cell that was given twice."""
 
@@ -208,7 +211,7 @@ class Grid:
         """The grid in a CF, SCRIP, UGRID, ESMF mesh, MPAS, FMS or OASIS file."""
         read = partial(cls._read, path, options)
         found = read() if replaced() else read_once(Path(path), options, read)
-        grid = cls._of_mapped(found) if isinstance(found, Mapped) else found
+        grid = cls._of_mapped(found, read) if isinstance(found, BlockFile) else found
         grid.read_from = os.path.abspath(path), options
         return grid
 
@@ -222,8 +225,8 @@ class Grid:
             return refused_file(error, path, options)
 
     @classmethod
-    def _of_mapped(cls, mapped: Mapped) -> "Grid":
-        header, arrays = mapped.header, mapped.arrays
+    def _of_mapped(cls, mapped: Mapped, remake: Callable[[], "Grid"]) -> "Grid":
+        header, arrays = mapped.header, mapped.mapped()
         across, up = arrays.get("lon_centres"), arrays.get("lat_centres")
         grid = cls(
             header.shape,
@@ -236,15 +239,24 @@ class Grid:
         )
         grid._mapped, grid._mask_bits = mapped, np.frombuffer(header.mask_bits, np.uint8)
         grid.digest, grid.parallels, grid.radius = header.digest, header.parallels, header.radius
+        grid._remake = remake
         return grid
 
-    def _mend(self, index: Ints | None) -> None:
-        """Go back to the grid's own file, if these cells are damaged in the run's copy."""
-        if self._mapped and not self._mapped.is_sound(index):
-            whole = self.read_from and self._read(*self.read_from)
-            if not whole or whole.digest != self.digest:
-                raise ConfigError("the run's copy of this grid was damaged. Read the grid again.")
-            vars(self).update(vars(whole), read_from=self.read_from)
+    def _check_copy(self) -> None:
+        """Check all of the run's copy. From then on the arrays are read as any grid's are."""
+        if self._mapped and not self._mapped.is_sound():
+            self._mend()
+        self._mapped = self._remake = None
+
+    def _mend(self) -> None:
+        """Go back to the grid's source, since the run's copy is damaged."""
+        if not self._remake or (whole := self._remake()).digest != self.digest:
+            raise ConfigError("the run's copy of this grid was damaged. Read the grid again.")
+        vars(self).update(vars(whole), read_from=self.read_from)
+
+    def __getstate__(self) -> dict[str, Any]:
+        self._check_copy()
+        return vars(self)
 
     def with_bits_of(self, stored: Cells, digest: str) -> "Grid | None":
         """A copy that has these cells and this digest, if they differ from it only by round-off.
@@ -290,12 +302,12 @@ class Grid:
     @property
     def lon(self) -> Floats:
         """In degrees: the edges if the grid is rectilinear, or else (cells, corners)."""
-        self._mend(None)
+        self._check_copy()
         return self._lon
 
     @property
     def lat(self) -> Floats:
-        self._mend(None)
+        self._check_copy()
         return self._lat
 
     @property
@@ -347,16 +359,14 @@ class Grid:
         """A hash of the content. If ranks give only their own cells, it is of the shape alone."""
         extras = (*(self._centres or (None, None)), self._model_area, self._angle)
         given = [extra is not None for extra in extras]
-        hasher = xxhash.xxh3_128(repr((self.shape, self.is_rectilinear, given)).encode())
-        hasher.update(b"parallels" * self.parallels)
-        if self.held is None:
-            for array in (self.lon, self.lat, self._mask_bits, *extras):
-                hasher.update(b"" if array is None else array.data)
-        return hasher.hexdigest()
+        arrays = (self.lon, self.lat, self._mask_bits, *extras) if self.held is None else ()
+        content = (array.data for array in arrays if array is not None)
+        return digest_of(self.shape, self.is_rectilinear, given, self.parallels, content)
 
     def cells(self, index: ArrayLike | None = None) -> Cells:
         """The cells with these global indices, sorted and each once. By default, all."""
         if index is None:
+            self._check_copy()
             chosen = np.arange(self.size) if self.held is None else self.held
             place: Ints | slice = slice(None)
             exists = (
@@ -366,7 +376,12 @@ class Grid:
             chosen = distinct(checked_indices(index, self.size))
             place = self._places(chosen)
             exists = self._exists(place)
-        self._mend(None if index is None else chosen)
+        if stored := self._mapped:
+            arrays: dict[str, Any] = {name: stored.take(name, chosen) for name in stored.shapes}
+            if all(each is not None for each in arrays.values()):
+                arrays["parallels"] = self.parallels or UNSET
+                return Cells(shape=self.shape, index=chosen, mask=exists, **arrays)
+            self._mend()
         geometry = slice(None) if self.is_rectilinear else place
         return Cells(
             shape=self.shape,
@@ -380,6 +395,21 @@ class Grid:
             angle=None if self._angle is None else self._angle[place],
             parallels=self.parallels or UNSET,
         )
+
+    def repeats(self, index: Ints) -> Bools:
+        """For each of these cells: is it an unmasked copy of one with a lower index?"""
+        if self.is_rectilinear:  # Copies lie in the same row.
+            rows, columns = distinct(index // self.shape[1]), self.shape[1]
+            around = self.cells(rows[:, None] * columns + np.arange(columns))
+            return np.asarray(around.repeats()[np.searchsorted(around.index, index)])
+        return locate(self._repeated, index)[1]
+
+    @cached_property
+    def _repeated(self) -> Ints:
+        if self._mapped and (found := repeats_in(self._mapped, self.cells)) is not None:
+            return found
+        cells = self.cells()
+        return cells.index[cells.repeats()]
 
     def own_cells(self, index: ArrayLike, halo: Bools | None) -> Cells:
         """As `cells`, but one that was given twice is as its copy outside the `halo` has it."""

@@ -1,44 +1,43 @@
 """A large grid of polygons, which one rank reads for all, and leaves in the run's folder.
 
-Every rank maps that file, and touches only the blocks that have its own cells. The file is a
-header's length and hash, the header, and the arrays. It can always be made again, so one that is
-outdated or damaged is passed over. See journal/mapped-grids.md.
+Every rank fetches from that copy only the blocks that have its own cells. It can always be made
+again, so one that is outdated or damaged is passed over. See journal/mapped-grids.md.
 """
 
-import fcntl
 import math
-import mmap
 import os
-import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
 import msgspec
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from gridlink.config.spec import EARTH_RADIUS
 from gridlink.grids.arrays import Floats, Ints
+from gridlink.grids.block_file import BlockFile, made_once, writing
 from gridlink.grids.cells import Cells
+from gridlink.grids.digest import digest_of
+from gridlink.grids.repeats import repeated
 from gridlink.util.file_versions import Version, file_version
-from gridlink.util.own_files import PRIVATE
 
+FOLDER = "grids"
+"""In the run's folder."""
 LARGE = 16 << 20
 """Bytes of a grid's file. Each rank reads a smaller one for itself."""
 SETTLED = 2.0
 """Seconds. A file that changed more lately could change again without a new time."""
-_BLOCK = 1 << 12
-_PREFIX = 16
 _ARRAYS = ("lon", "lat", "lon_centres", "lat_centres", "model_area", "angle")
 
 _run: ContextVar[Path | None] = ContextVar("run", default=None)
 _sources: ContextVar[dict[bytes, Version] | None] = ContextVar("sources", default=None)
-_one_thread = threading.Lock()
-"""A process's threads share its locks on files."""
 
 
 class Whole(Protocol):
@@ -58,35 +57,19 @@ G = TypeVar("G", bound=Whole)
 
 
 class Header(msgspec.Struct, frozen=True):
-    sources: dict[bytes, Version]
+    sources: dict[bytes, Version] = {}
     """The files that were read or looked for."""
-    arrays: dict[str, tuple[int, ...]] = {}
-    """Their shapes. A rectilinear grid is small, and has none."""
+    origin: bytes = b""
+    """For a grid that was not read from files: it differs whenever the grid may."""
     shape: tuple[int, ...] = ()
     digest: str = ""
     parallels: bool = False
     mask_bits: bytes = b""
-    hashes: list[int] = []
     radius: float = EARTH_RADIUS
 
 
-class Mapped:
-    def __init__(self, path: Path, header: Header, arrays: dict[str, Floats]) -> None:
-        self._path, self.header, self.arrays = path, header, arrays
-        self._unchecked = np.ones(len(header.hashes), bool)
-
-    def is_sound(self, index: Ints | None) -> bool:
-        """For these cells, or all. If not, the file is removed."""
-        wanted = self._unchecked.copy()
-        if index is not None:
-            wanted &= np.bincount(index // _BLOCK, minlength=len(wanted)) > 0
-        for block in np.flatnonzero(wanted).tolist():
-            if _hash(self.arrays, block) != self.header.hashes[block]:
-                with suppress(OSError):
-                    self._path.unlink()
-                return False
-        self._unchecked &= ~wanted
-        return True
+Mapped = BlockFile[Header]
+"""That of a rectilinear grid has no arrays, since such a grid is small."""
 
 
 @contextmanager
@@ -110,20 +93,71 @@ def depend_on(path: Path) -> None:
 def read_once(path: Path, options: Mapping[str, Any], read: Callable[[], G]) -> G | Mapped:
     """A rank that cannot use the run's folder gets the whole grid."""
     grid, run = None, _run.get() or os.environ.get("GRIDLINK_RUN")
+
+    def make() -> None:
+        nonlocal grid
+        grid, sources = _read_noting_sources(read)
+        _write(place, grid, sources)
+
     with suppress(OSError):
         if run and _size(path) >= LARGE and Path(run, "run.json").exists():
-            key = ascii((__file__, os.path.abspath(path), sorted(options.items())))
-            place = Path(run, "grids", xxhash.xxh3_128_hexdigest(key.encode())).absolute()
-            if not (found := _open(place)):
-                with _one_thread, _turn(place) as is_first:
-                    if is_first and not _open(place):
-                        place.unlink(missing_ok=True)
-                        grid, sources = _read_noting_sources(read)
-                        _write(place, grid, sources)
-                found = _open(place)
-            if found and found.arrays:
+            place = place_of(Path(run), os.path.abspath(path), sorted(options.items()))
+            if (found := made_once(place, partial(open_copy, place), make)) and found.shapes:
                 return found
     return grid or read()
+
+
+def place_of(run: Path, *key: object) -> Path:
+    name = xxhash.xxh3_128_hexdigest(ascii((__file__, *key)).encode())
+    return (run / FOLDER / name).absolute()
+
+
+def open_copy(place: Path, origin: bytes = b"") -> Mapped | None:
+    """None unless it is up to date."""
+    if (found := BlockFile.open(place, Header)) and found.header.origin == origin:
+        sources = found.header.sources.items()
+        if all(file_version(os.fsdecode(path)) == seen for path, seen in sources):
+            return found
+    return None
+
+
+def write_batches(
+    place: Path, origin: bytes, shape: tuple[int, ...], batches: Iterable[Cells]
+) -> None:
+    """A grid from all its cells in order. Each batch but the last has a multiple of 8."""
+    first, size, bits = next(batches := iter(batches)), math.prod(shape), bytearray()
+    shapes = {name: (size, *array.shape[1:]) for name, array in _arrays(first).items()}
+    parallels, is_masked = bool(first.parallels), False
+    header = Header({}, origin, shape, "", parallels, bytes(math.ceil(size / 8)))
+    with writing(place, shapes, header) as draft:
+        for cells in chain([first], batches):
+            for name, array in _arrays(cells).items():
+                draft.append(name, array)
+            bits += np.packbits(cells.mask).tobytes()
+            is_masked |= not cells.mask.all()
+        lon, lat, *extras = map(draft.content, shapes)
+        content = chain(lon, lat, [bytes(bits)] * is_masked, *extras)
+        given = [name in shapes for name in _ARRAYS[2:]]
+        digest = digest_of(shape, False, given, parallels, content)
+        draft.header = replace(header, digest=digest, mask_bits=bytes(bits))
+
+
+def repeats_in(copy: Mapped, cells_at: Callable[[Ints], Cells]) -> Ints | None:
+    """As `repeated`. One rank finds them for all. None if the run's folder cannot be used."""
+    place = copy.path.with_name(f"{copy.header.digest}.repeats")
+
+    def find() -> Ints | None:
+        found = BlockFile.open(place, bytes)
+        return np.frombuffer(found.header, "<i8") if found else None
+
+    def make() -> None:
+        index = repeated(math.prod(copy.header.shape), cells_at, place.parent)
+        with writing(place, {}, index.astype("<i8").tobytes()):
+            pass
+
+    with suppress(OSError):
+        return made_once(place, find, make)
+    return None
 
 
 def _size(path: Path) -> int:
@@ -131,20 +165,6 @@ def _size(path: Path) -> int:
     if path.is_dir() or path.name.endswith("mosaic.nc"):
         return sum(f.stat().st_size for f in (path if path.is_dir() else path.parent).glob("*.nc"))
     return path.stat().st_size
-
-
-@contextmanager
-def _turn(place: Path) -> Iterator[bool]:
-    """True for one process. The others wait for it, and then go on together."""
-    place.parent.mkdir(PRIVATE, exist_ok=True)
-    with open(place.with_suffix(".lock"), "a+b") as lock:
-        is_first = True
-        try:
-            fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except (BlockingIOError, PermissionError):
-            fcntl.lockf(lock, fcntl.LOCK_SH)
-            is_first = False
-        yield is_first
 
 
 def _read_noting_sources(read: Callable[[], G]) -> tuple[G, dict[bytes, Version]]:
@@ -158,49 +178,15 @@ def _read_noting_sources(read: Callable[[], G]) -> tuple[G, dict[bytes, Version]
 
 
 def _write(place: Path, grid: Whole, sources: dict[bytes, Version]) -> None:
-    """It never replaces a file, since other machines may have mapped that."""
     header, arrays = Header(sources), {}
     if not grid.is_rectilinear:
-        cells = grid.cells()
-        found = {name: getattr(cells, name) for name in _ARRAYS}
-        arrays = {n: np.ascontiguousarray(a, "<f8") for n, a in found.items() if a is not None}
-        shapes = {name: array.shape for name, array in arrays.items()}
-        hashes = [_hash(arrays, block) for block in range(math.ceil(len(cells) / _BLOCK))]
+        arrays = _arrays(cells := grid.cells())
         bits = np.packbits(cells.mask).tobytes()
-        header = Header(
-            sources, shapes, cells.shape, grid.digest, grid.parallels, bits, hashes, grid.radius
-        )
-    head = msgspec.msgpack.encode(header)
-    draft = place.with_suffix(f".{os.uname().nodename}.draft")
-    try:
-        draft.unlink(missing_ok=True)
-        with open(draft, "xb") as file:
-            file.write(len(head).to_bytes(8, "little") + xxhash.xxh3_64_digest(head))
-            file.writelines([head, bytes(-len(head) % 8), *(a.data for a in arrays.values())])
-        os.link(draft, place)
-    finally:
-        draft.unlink(missing_ok=True)
+        header = Header(sources, b"", cells.shape, grid.digest, grid.parallels, bits, grid.radius)
+    with writing(place, {name: array.shape for name, array in arrays.items()}, header) as draft:
+        for name, array in arrays.items():
+            draft.append(name, array)
 
 
-def _open(place: Path) -> Mapped | None:
-    with suppress(FileNotFoundError, ValueError, msgspec.DecodeError), open(place, "rb") as file:
-        content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-        end = _PREFIX + int.from_bytes(content[:8], "little")
-        if end > len(content) or xxhash.xxh3_64_digest(content[_PREFIX:end]) != content[8:_PREFIX]:
-            return None
-        header, arrays = msgspec.msgpack.decode(content[_PREFIX:end], type=Header), {}
-        offset = end + -end % 8
-        for name, shape in header.arrays.items():
-            arrays[name] = np.frombuffer(content, "<f8", math.prod(shape), offset).reshape(shape)
-            offset += arrays[name].nbytes
-        sources = {os.fsdecode(path): seen for path, seen in header.sources.items()}
-        if all(file_version(path) == seen for path, seen in sources.items()):
-            return Mapped(place, header, arrays)
-    return None
-
-
-def _hash(arrays: Mapping[str, Floats], block: int) -> int:
-    hasher = xxhash.xxh3_64()
-    for array in arrays.values():
-        hasher.update(array[block * _BLOCK : (block + 1) * _BLOCK].data)
-    return hasher.intdigest()
+def _arrays(cells: Cells) -> dict[str, Floats]:
+    return {name: array for name in _ARRAYS if (array := getattr(cells, name)) is not None}

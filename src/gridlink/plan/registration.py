@@ -178,8 +178,10 @@ def register(
         if name in written:
             share = _as_source(share, grid)
         if any(read.grid == name and read.budget for read in spec.inputs.values()):
-            is_alone = spec.ranks == 1 and share.cells.is_whole
-            share = share.among(owned_cells([share])) if is_alone else _with_repeats(share, grid)
+            if spec.ranks == 1 and share.cells.is_whole:
+                share = share.among(owned_cells([share]))
+            else:
+                share = structs.replace(share, repeats=grid.repeats(share.cells.index))
         if any(read.grid == name and read.areas == "model" for read in spec.inputs.values()):
             radius = UNSET if grid.radius == EARTH_RADIUS else grid.radius
             share = structs.replace(share, radius=radius, discards=discards or UNSET)
@@ -276,13 +278,3 @@ def _set_in(bits: Buffer) -> Iterator[Ints]:
     for start in range(0, len(bits), _CHUNK):
         if (some := bits[start : start + _CHUNK]).any():
             yield 8 * start + np.flatnonzero(np.unpackbits(some).view(bool))
-
-
-def _with_repeats(share: LocalCells, grid: Grid) -> LocalCells:
-    if grid.is_rectilinear:  # Copies lie in the same row.
-        rows, columns = np.unique(share.cells.rows_and_columns()[0]), grid.shape[1]
-        around = grid.cells(rows[:, None] * columns + np.arange(columns))
-    else:
-        around = grid.cells()
-    repeats = around.repeats()[np.searchsorted(around.index, share.cells.index)]
-    return structs.replace(share, repeats=repeats)

@@ -36,7 +36,7 @@ class Layout(Protocol):
 
     def form(self, record_at: int) -> str: ...
 
-    def opening(self) -> bytes: ...
+    def opening(self, cells: range) -> Extents: ...
 
     def blank(self, names: Collection[str], cells: range) -> Extents: ...
 
@@ -91,7 +91,7 @@ class StoredDrafts:
         with open(os.open(draft / "data", os.O_RDWR | os.O_CREAT, 0o666), "r+b") as data:
             with suppress(OSError):  # NFS needs it, as for any draft.
                 fcntl.lockf(data, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, band.start)
-            _write(data, ((at + shift, content) for at, content in extents if at))
+            _write(data, ((at + shift, content) for at, content in extents))
         own = draft / f"{band.start}-{band.stop}.{meaning}.{'re' * again}written"
         sync_folder(draft)
         own.touch()
@@ -105,7 +105,8 @@ class StoredDrafts:
         """Under today's header, and without what an edit has since given another meaning."""
         whole = draft / os.urandom(4).hex()
         with (draft / "data").open("rb") as data, whole.open("wb") as copy:
-            copy.write(layout.opening())
+            _write(copy, layout.opening(range(layout.size)))
+            copy.seek(layout.record_at)
             data.seek(layout.record_at + shift)
             shutil.copyfileobj(data, copy)
             struck = [(self._changed(meaning), band) for band, meaning in _marks(draft)]

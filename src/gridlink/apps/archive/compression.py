@@ -1,12 +1,16 @@
 """Turns a whole draft into netCDF-4, compressed without loss."""
 
 import os
-from contextlib import suppress
+import shutil
+import weakref
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from tempfile import SpooledTemporaryFile
+from typing import IO, Any
 
 import netCDF4
-import numpy as np
 
+from gridlink.apps.archive import chunks
 from gridlink.apps.archive.dataset import dataset
 from gridlink.apps.archive.layout import Layout
 from gridlink.util.full_disk import FULL
@@ -14,13 +18,15 @@ from gridlink.util.full_disk import FULL
 _TRIES = 5
 _OVERHEAD = 16 << 10
 """Bytes that each variable may take beyond its values."""
+_IN_MEMORY = 4 << 20
+"""Bytes of compressed coordinates. More are kept in a nameless file."""
 
 
 class Compressor:
     """The coordinates may be ten times a field, so they are compressed once for all files."""
 
     def __init__(self) -> None:
-        self._openings: dict[Layout, bytes] = {}
+        self._openings: dict[Layout, IO[bytes]] = {}
 
     def compressed(self, draft: Path, layout: Layout) -> Path:
         """Another file beside the draft, on disk. The same draft always gives the same bytes.
@@ -57,20 +63,39 @@ class Compressor:
         return small
 
     def _write(self, draft: Path, small: Path, layout: Layout) -> None:
+        is_cut = layout.size > chunks.MOST
         with dataset(draft) as source:
             if layout not in self._openings:
-                _write_opening(source, small)
-                self._openings[layout] = small.read_bytes()
-            small.write_bytes(self._openings[layout])
+                _write_opening(source, small, is_cut)
+                self._openings[layout] = self._kept(small)
+            self._openings[layout].seek(0)
+            with small.open("wb") as file:
+                shutil.copyfileobj(self._openings[layout], file)
             with dataset(small, "r+") as target:
                 for name, variable in source.variables.items():
                     if "time" in variable.dimensions:
-                        for plane in np.ndindex(variable.shape[:-2] or (1,)):
-                            target[name][plane] = variable[plane]
+                        _copy(variable, target[name], is_cut)
+
+    def _kept(self, opening: Path) -> IO[bytes]:
+        """Outside the folder of drafts, which any rank may empty."""
+        with ExitStack() as stack, opening.open("rb") as file:
+            folder = str(opening.parents[1])
+            kept = stack.enter_context(SpooledTemporaryFile(_IN_MEMORY, dir=folder))
+            shutil.copyfileobj(file, kept)
+            kept.flush()
+            weakref.finalize(self, stack.pop_all().close)
+        return kept
 
 
-def _write_opening(source: netCDF4.Dataset, path: Path) -> None:
-    """All but the record. A chunk of a field is at most two-dimensional."""
+def _copy(old: "netCDF4.Variable[Any]", new: "netCDF4.Variable[Any]", is_cut: bool) -> None:
+    if is_cut:
+        new.set_var_chunk_cache(size=1)  # Each chunk is written once, and whole.
+    for at in chunks.chunks(old, is_cut):
+        new[at] = old[at]
+
+
+def _write_opening(source: netCDF4.Dataset, path: Path, is_cut: bool) -> None:
+    """All but the record."""
     with dataset(path, "w") as target:
         target.setncatts(source.__dict__)
         for name, dimension in source.dimensions.items():
@@ -83,10 +108,10 @@ def _write_opening(source: netCDF4.Dataset, path: Path) -> None:
                 old.dimensions,
                 compression="zlib",
                 complevel=1,
-                chunksizes=None if is_fixed else (1,) * (old.ndim - 2) + old.shape[-2:],
+                chunksizes=None if is_fixed and not is_cut else chunks.chunk_of(old, is_cut),
                 fill_value=labels.pop("_FillValue", None),
             )
             new.setncatts(labels)
             if is_fixed:
                 new.set_auto_maskandscale(False)
-                new[:] = old[:]
+                _copy(old, new, is_cut)

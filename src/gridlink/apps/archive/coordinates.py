@@ -8,8 +8,9 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from gridlink import Grid
+from gridlink.apps.archive.bands import cells_in, masked_cells
 from gridlink.dates import time_units
-from gridlink.geometry import vectors
+from gridlink.geometry import Bools, Cells, Floats, vectors
 from gridlink.spec import Axis, RunSpec, attributes
 
 FILL = 9.969209968386869e36
@@ -30,7 +31,7 @@ def define_time(file: netCDF4.Dataset, run: RunSpec, bounded: bool) -> None:
     if bounded:
         time.bounds = "time_bnds"
         file.createVariable("time_bnds", "f8", ("time", "bnds"))
-    time.axis = "T"  # Last, because the layout finds the record by it.
+    time.axis = "T"
 
 
 def define_levels(file: netCDF4.Dataset, name: str, axis: Axis) -> None:
@@ -42,52 +43,72 @@ def define_levels(file: netCDF4.Dataset, name: str, axis: Axis) -> None:
     numbers[:] = given.values if given else np.arange(count)
 
 
-def define_grid(
-    file: netCDF4.Dataset, grid: Grid, mark_unknown: bool
-) -> tuple[tuple[str, ...], dict[str, str]]:
-    """The dimensions of a field on this grid, and the attributes that tie it to the coordinates."""
-    if grid.is_rectilinear:
-        lines = grid.cells([]).centre_lines()
-        for name, centres, edges in zip(_AXES, lines, (grid.lon, grid.lat), strict=True):
-            file.createDimension(name, len(centres))
-            _define_axis(file, name, (name, "bnds"), centres, sliding_window_view(edges, 2))
-            file[name].axis = "X" if name == "lon" else "Y"
-        return ("lat", "lon"), {}
-    sizes = (
-        {"y": grid.shape[0], "x": grid.shape[1]} if len(grid.shape) == 2 else {"cell": grid.size}
-    )
-    for name, size in (sizes | {"vertices": grid.lon.shape[1]}).items():
-        file.createDimension(name, size)
-    cells = grid.cells()
+class Coordinates:
+    """A grid's variables. They are defined on dimensions of length 1, and written by bands."""
+
+    def __init__(self, grid: Grid, mark_unknown: bool) -> None:
+        self._grid, self._mark_unknown = grid, mark_unknown
+        names = ("lat", "lon") if grid.is_rectilinear else ("y", "x")
+        is_table = len(grid.shape) == 2
+        self.lengths = dict(
+            zip(names, grid.shape, strict=True) if is_table else [("cell", grid.size)]
+        )
+        """Of the dimensions of a field on this grid."""
+
+    def define(self, file: netCDF4.Dataset) -> dict[str, str]:
+        """Gives the attributes that tie a field to the coordinates."""
+        if self._grid.is_rectilinear:
+            for name in _AXES:
+                file.createDimension(name, 1)
+                _define_axis(file, name, (name, "bnds"), None)
+                file[name].axis = "X" if name == "lon" else "Y"
+            return {}
+        for name in self.lengths:
+            file.createDimension(name, 1)
+        file.createDimension("vertices", self._grid.cells([]).lon.shape[1])
+        has_gaps = self._mark_unknown and any(
+            _placeless(cells).any() for cells in masked_cells(self._grid)
+        )
+        for name in _AXES:
+            _define_axis(file, name, (*self.lengths, "vertices"), FILL if has_gaps else None)
+        # Without this hint, CDO takes the levels of a mesh for the rows of a grid.
+        hint = {"CDI_grid_type": "unstructured"} if "cell" in self.lengths else {}
+        return {"coordinates": "lat lon", **hint}
+
+    def values(self, band: range) -> dict[str, Floats]:
+        """By variable, the rows from the band's start. The first band has a lattice's axes."""
+        grid, found = self._grid, dict[str, Floats]()
+        if grid.is_rectilinear:
+            lines = grid.cells([]).centre_lines()
+            for name, centres, edges in zip(_AXES, lines, (grid.lon, grid.lat), strict=True):
+                found |= {name: centres, f"{name}_bnds": sliding_window_view(edges, 2)}
+            return found if 0 in band else {}
+        cells = cells_in(grid, band)
+        lon, lat = np.nan_to_num(cells.centres())
+        turns = np.round((cells.lon - lon[:, None]) / 360)
+        corners = _anticlockwise(cells.lon - 360 * turns, cells.lat)
+        placeless = _placeless(cells) & self._mark_unknown
+        # One NaN among the bounds would spoil every area mean that CDO takes.
+        unbounded = placeless[:, None] | (~np.isfinite(corners).all(axis=0) & self._mark_unknown)
+        for name, centres, bounds in zip(_AXES, (lon, lat), corners, strict=True):
+            found[name] = np.where(placeless, FILL, centres)
+            found[f"{name}_bnds"] = np.where(unbounded, FILL, bounds)
+        return found
+
+
+def _placeless(cells: Cells) -> Bools:
+    """No rank has told of such a cell, or its model has left the coordinates blank."""
     lon, lat = np.nan_to_num(cells.centres())
-    turns = np.round((cells.lon - lon[:, None]) / 360)
-    corners = _anticlockwise(cells.lon - 360 * turns, cells.lat)
-    # No rank has told of such a cell, or its model has left the coordinates blank.
-    shapeless = ~cells.mask & ~(cells.area() > 0) & mark_unknown
-    placeless = shapeless & ((cells.lon_centres is None) | (lon == lat) | (abs(lat) > 90))
-    # One NaN among the bounds would spoil every area mean that CDO takes.
-    unbounded = placeless[:, None] | (~np.isfinite(corners).all(axis=0) & mark_unknown)
-    for name, centres, bounds in zip(_AXES, (lon, lat), corners, strict=True):
-        known = np.ma.masked_array(centres, placeless), np.where(unbounded, FILL, bounds)
-        _define_axis(file, name, (*sizes, "vertices"), *known)
-    # Without this hint, CDO takes the levels of a mesh for the rows of a grid.
-    hint = {"CDI_grid_type": "unstructured"} if "cell" in sizes else {}
-    return tuple(sizes), {"coordinates": "lat lon", **hint}
+    shapeless = ~cells.mask & ~(cells.area() > 0)
+    return np.asarray(shapeless & ((cells.lon_centres is None) | (lon == lat) | (abs(lat) > 90)))
 
 
 def _define_axis(
-    file: netCDF4.Dataset,
-    name: str,
-    dimensions: tuple[str, ...],
-    centres: NDArray[Any],
-    bounds: NDArray[Any],
+    file: netCDF4.Dataset, name: str, dimensions: tuple[str, ...], fill: float | None
 ) -> None:
-    fill = FILL if np.ma.is_masked(centres) else None
     axis = file.createVariable(name, "f8", dimensions[:-1], fill_value=fill)
     axis.setncatts(_AXES[name] | {"bounds": f"{name}_bnds"})
-    axis[:] = centres.reshape(axis.shape)
-    ends = file.createVariable(f"{name}_bnds", "f8", dimensions)
-    ends[:] = bounds.reshape(ends.shape)
+    file.createVariable(f"{name}_bnds", "f8", dimensions)
 
 
 def _anticlockwise(lon: NDArray[Any], lat: NDArray[Any]) -> list[NDArray[Any]]:

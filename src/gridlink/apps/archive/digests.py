@@ -42,8 +42,7 @@ class Digests:
 
 
 def _digest(extents: Extents) -> bytes:
-    """Without the header, which an edit may change."""
     hasher = xxhash.xxh3_64()
-    for at, content in extents:
-        hasher.update(content if at else b"")
+    for _, content in extents:
+        hasher.update(content)
     return hasher.digest()

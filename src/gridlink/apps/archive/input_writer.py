@@ -8,6 +8,7 @@ from itertools import chain
 from pathlib import Path
 
 from gridlink import Frame, Grid, Link
+from gridlink.apps.archive.bands import cells_in
 from gridlink.apps.archive.digests import Digests, digested_bands
 from gridlink.apps.archive.drafts import Extents
 from gridlink.apps.archive.late_months import end_in_part
@@ -45,6 +46,7 @@ class InputWriter:
         self._coupling, self._drafts = place.coupling, place.drafts
         self._is_guest, self._was_monthly = place.is_guest, bool(digested_bands(place.work))
         self._fitters: dict[tuple[Layout, range], Callable[[Frame], Frame]] = {}
+        self._openings: dict[tuple[Layout, range], Extents] = {}
         self._months: dict[range, list[Month]] = {}
         self._counted: dict[range, int] = {}
         """By band, the last read that this life has taken into its totals."""
@@ -61,14 +63,21 @@ class InputWriter:
         if not (self.is_written(t) or (self.is_published(t) and self._written[0] == t)):
             step, month = self._parts(t, frame)
             if month:
-                self._drafts.write(t, _MONTH, chain.from_iterable(each for _, each in month))
+                self._drafts.write(t, _MONTH, self._with_openings(t, month))
             is_whole = sum(len(band) for band, _ in month) == sum(map(len, self.shares.bands))
             totals, end = chain.from_iterable(self._months.values()), self._place.bounds(t)[1]
             is_ahead = any(each.has_passed(end + 1) for each in totals)
             note = _MONTH if is_whole else _AHEAD if is_ahead else _STEP
             note += f"-{self._place.version(t)[1].record_at}"
-            self._drafts.write(t, _STEP, chain.from_iterable(each for _, each in step), note)
+            self._drafts.write(t, _STEP, self._with_openings(t, step), note)
             self._written = t, [_STEP, _MONTH] if month else [_STEP]
+
+    def _with_openings(self, t: int, parts: _Parts) -> Extents:
+        _, layout = self._place.version(t)
+        for band, extents in parts:
+            if (layout, band) not in self._openings:
+                self._openings[layout, band] = list(layout.opening(band))
+            yield from chain(self._openings[layout, band], extents)
 
     def is_written(self, t: int) -> bool:
         last, kinds = self._written
@@ -165,7 +174,7 @@ class InputWriter:
                 if last < t and (
                     was_blank
                     or share != own
-                    or not self._grid.mask.ravel()[band.start : band.stop].any()
+                    or not cells_in(self._grid, band).mask.any()
                     or has_no_source(self._link, self._coupling.name, frame, places)
                 ):
                     for past in due_times(every, max(last, self._coupling.first), t):

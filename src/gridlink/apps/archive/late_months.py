@@ -7,6 +7,7 @@ later days are kept, and the first job that finds the files again writes the mon
 import logging
 import shutil
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 
 from gridlink.apps.archive.digests import Digests, digested_bands
@@ -56,7 +57,8 @@ def _write(place: Place, folder: Path, t: int) -> None:
             raise Uncountable
         since = place.read_ending_from(band.reach[0] + 1)
         band.add_earlier(t, earlier_reads(place, layout, since, band.cells))
-        drafts.write(t, _KIND, layout.extents(first, last, band.means(), band.cells))
+        means = layout.extents(first, last, band.means(), band.cells)
+        drafts.write(t, _KIND, chain(layout.opening(band.cells), means))
     place.months.insert(place.finished(drafts.file(_KIND), t), place.month_of(t))
     log.warning(
         "%s: its files are back, so monthly/%s is written.", place.coupling.key, place.month_of(t)

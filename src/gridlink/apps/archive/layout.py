@@ -2,13 +2,12 @@
 
 The file is NetCDF's 64-bit offset format with one record. By that format's specification, it is
 a header, the fixed variables, and then each record variable in the order of its definition,
-big-endian and, for these types, without padding. The library writes the first two once, in
-memory. Every rank can then tell where its cells go without opening a file that others write.
+big-endian and, for these types, without padding. Every rank can tell from the header where its
+cells go, in the coordinates as in the fields, without opening a file that others write.
 """
 
-import math
-import struct
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
+from functools import partial
 from typing import Any
 
 import netCDF4
@@ -16,10 +15,13 @@ import numpy as np
 import xxhash
 
 from gridlink import Frame, Grid
-from gridlink.apps.archive.coordinates import FILL, define_grid, define_levels, define_time
+from gridlink.apps.archive.bands import batches
+from gridlink.apps.archive.coordinates import FILL, Coordinates, define_levels, define_time
+from gridlink.apps.archive.header import MOST_BYTES, Header
 from gridlink.apps.archive.series import Record
 from gridlink.apps.archive.target import Target
 from gridlink.errors import ConfigError
+from gridlink.geometry import Floats
 from gridlink.spec import (
     Axis,
     Coupling,
@@ -30,15 +32,13 @@ from gridlink.spec import (
     duration_text,
 )
 
-MOST_BYTES = (1 << 32) - 4
-"""Of one field in one file."""
-_END_OF_TIME = struct.pack(">I4sII4sII", 4, b"axis", 2, 1, b"T", 6, 8)
-"""In the header, the end of the first record variable's entry, up to its offset: its last
-attribute (axis, of type char, length 1, "T"), its type (double) and its size."""
 _METHODS = {"instant": "point", "mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
 _FRACTION = np.dtype(">f4")
 _NAME = b"?" * 256
 """Holds the place of the run's name. Machines may differ in that, but not in the header's size."""
+
+_Measures = dict[str, Callable[[range], Floats]]
+"""By variable, what gives its values in a band."""
 
 
 class Layout:
@@ -65,22 +65,36 @@ class Layout:
         self.most_variables = 2 * len(self._dtypes) + 10
         levels = levels or dimension_names(coupling.output.fields.values())
         title = run.name.encode()[: len(_NAME)].decode(errors="ignore").encode()
-        opening = _opening(run, target, plain, levels)
-        at = opening.index(_NAME) + 3
+        self._coordinates = Coordinates(plain or target.grid, mark_unknown=not plain)
+        image, self._measures = _image(run, target, self._coordinates, bool(plain), levels)
+        at = image.index(_NAME) + 3
         self.padding = 4 * ((at + len(_NAME)) // 4 - (at + len(run.name.encode())) // 4)
         """By how much the header is longer than with only the name."""
-        opening = opening.replace(_NAME, title.ljust(len(_NAME), b"\0"), 1)
-        self.record_at = _record_at(opening)
-        self._opening = opening[:4] + struct.pack(">I", 1) + opening[8 : self.record_at]
+        image = image.replace(_NAME, title.ljust(len(_NAME), b"\0"), 1)
+        self._header = Header(image, self._coordinates.lengths)
+        self.record_at = self._header.variables["time"].at
+        for name in (n for n, each in self._header.variables.items() if each.size > MOST_BYTES):
+            raise ConfigError(
+                f'{coupling.key}: one step of "{name}" is over the 4 GiB that the archive\'s '
+                "format holds. Archive it on a coarser grid, or put it as several fields."
+            )
 
     def form(self, record_at: int) -> str:
         """The same for files that have each value at the same place."""
         shape = record_at, self._dtypes, sorted(self._levels.items())
         return xxhash.xxh3_64_hexdigest(repr(shape).encode())
 
-    def opening(self) -> bytes:
-        """All that comes before the record."""
-        return self._opening
+    def opening(self, cells: range) -> Iterator[tuple[int, bytes]]:
+        """These cells' part of all that comes before the record. The first has the header."""
+        variables = self._header.variables
+        if 0 in cells:
+            yield 0, self._header.text
+            yield from ((each.at, each.content) for each in variables.values() if each.content)
+        for some in batches(cells):
+            measures = {name: of(some) for name, of in self._measures.items()}
+            for name, values in (self._coordinates.values(some) | measures).items():
+                content = values.astype(">f8")
+                yield variables[name].at + some.start * content[:1].nbytes, content.tobytes()
 
     def blank(self, names: Collection[str], cells: range) -> Iterator[tuple[int, bytes]]:
         """The bytes that make these fields missing in any band."""
@@ -111,10 +125,9 @@ class Layout:
     def extents(
         self, begin: int, end: int, frame: Frame, cells: range
     ) -> Iterator[tuple[int, bytes]]:
-        """The bytes of some of this rank's cells, with their offsets."""
+        """The record's bytes of some of this rank's cells, with their offsets."""
         times = np.array([(begin + end) / 2, *([begin, end] if self._bounded else [])], ">f8")
         if 0 in cells:
-            yield 0, self._opening
             yield self.record_at, times.tobytes()
         at = self.record_at + times.nbytes
         for name, dtype in self._dtypes.items():
@@ -126,14 +139,14 @@ class Layout:
                 at += self.size * level.itemsize
 
 
-def _record_at(opening: bytes) -> int:
-    """The library may pad the image, so only the header can say where the record begins."""
-    begin = opening.index(_END_OF_TIME) + len(_END_OF_TIME)
-    return int(struct.unpack_from(">Q", opening, begin)[0])
-
-
-def _opening(run: RunSpec, target: Target, plain: Grid | None, levels: Mapping[Axis, str]) -> bytes:
-    """The whole of a file that has no record yet.
+def _image(
+    run: RunSpec,
+    target: Target,
+    coordinates: Coordinates,
+    is_plain: bool,
+    levels: Mapping[Axis, str],
+) -> tuple[bytes, _Measures]:
+    """The whole of a file that has one cell and no record.
 
     Its length does not depend on `extensive`, which a run with stored drafts may gain.
     """
@@ -155,26 +168,27 @@ def _opening(run: RunSpec, target: Target, plain: Grid | None, levels: Mapping[A
             }
         )
         define_time(file, run, bounded=coupling.reduced)
-        dimensions, ties = define_grid(file, plain or target.grid, mark_unknown=not plain)
+        dimensions, ties = tuple(coordinates.lengths), coordinates.define(file)
         for axis in dimension_names(coupling.output.fields.values()):
             define_levels(file, levels[axis], axis)
-        names = {}
-        if not plain:
-            ties, names = _define_measures(file, target, dimensions, ties), target.names()
+        names, measures = {}, _Measures()
+        if not is_plain:
+            ties, measures = _define_measures(file, target, dimensions, ties)
+            names = target.names()
         for name in sorted(coupling.input.fields):
             across = (
                 (levels[axis_of(specs[name])], *dimensions) if specs[name].levels else dimensions
             )
             field = _define_field(file, coupling, name, across, names.get(name, {}))
             field.setncatts(ties)
-            if not plain:
+            if not is_plain:
                 fraction = _define_fraction(file, coupling, field)
                 fraction.setncatts(ties)
                 also = ties.get("ancillary_variables", "")
                 field.ancillary_variables = f"{fraction.name} {also}".strip()
     finally:
         content = file.close()
-    return bytes(content)
+    return bytes(content), measures
 
 
 def _unused(name: str, file: netCDF4.Dataset, coupling: Coupling) -> str:
@@ -185,28 +199,30 @@ def _unused(name: str, file: netCDF4.Dataset, coupling: Coupling) -> str:
 
 def _define_measures(
     file: netCDF4.Dataset, target: Target, dimensions: tuple[str, ...], ties: dict[str, str]
-) -> dict[str, str]:
-    """The cells' areas and any angle. Gives `ties`, with those to these variables."""
+) -> tuple[dict[str, str], _Measures]:
+    """The cells' areas and any angle. Gives `ties` too, with those to these variables."""
+    measures: _Measures = {}
 
-    def define(name: str, values: Any, **attributes: str) -> str:
+    def define(name: str, values: Callable[[range], Floats], **attributes: str) -> str:
         variable = file.createVariable(_unused(name, file, target.coupling), "f8", dimensions)
         variable.setncatts(attributes | ties)
-        variable[:] = values.reshape(variable.shape)
+        measures[variable.name] = values
         return variable.name
 
     radius = target.radius(target.coupling.input.areas)
     area = define(
         "cell_area",
-        target.area(target.coupling.input.areas),
+        partial(target.area, target.coupling.input.areas),
         standard_name="cell_area",
         units="m2",
         comment=f"On a sphere of radius {radius:.0f} m. 0 for a copy of another cell.",
     )
     ties = ties | {"cell_measures": f"area: {area}"}  # CDO needs it on the angle too.
-    if (angle := target.angle()) is None:
-        return ties
-    name = define("angle", angle, standard_name="angle_of_rotation_from_east_to_x", units="degree")
-    return ties | {"ancillary_variables": name}
+    if target.has_angle():
+        standard_name = "angle_of_rotation_from_east_to_x"
+        name = define("angle", target.angle, standard_name=standard_name, units="degree")
+        ties |= {"ancillary_variables": name}
+    return ties, measures
 
 
 def _define_fraction(
@@ -232,12 +248,6 @@ def _define_field(
         raise ConfigError(
             f'{coupling.key}: the archive uses the name "{name}" for a coordinate. Read the field '
             f'under another, as in fields.{name}_value = {{ from = "{read.source}" }}.'
-        )
-    size = math.prod(len(file.dimensions[each]) for each in dimensions)
-    if size * np.dtype(spec.dtype).itemsize > MOST_BYTES:
-        raise ConfigError(
-            f'{coupling.key}: one step of "{name}" is over the 4 GiB that the archive\'s format '
-            "holds. Archive it on a coarser grid, or put it as several fields."
         )
     variable = file.createVariable(name, spec.dtype, ("time", *dimensions), fill_value=FILL)
     over_area = " area: mean" if read.method.startswith("conservative") else ""

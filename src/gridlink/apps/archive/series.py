@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 from numpy.typing import NDArray
 
+from gridlink.apps.archive.chunks import differ_only_in_chunks
 from gridlink.apps.archive.dataset import dataset
 from gridlink.util.durable import make_folder, sync_folder
 from gridlink.util.exclusive import unused
@@ -58,8 +59,10 @@ class Series:
         return {name: (self._folder / name).stat().st_mtime_ns for name in self.names()}
 
     def contradicts(self, draft: Path, name: str) -> bool:
-        """Whether a file has the name already, and other bytes."""
-        return (file := self._folder / name).exists() and not filecmp.cmp(draft, file, False)
+        """Whether a file has the name already, and other contents."""
+        if not (file := self._folder / name).exists() or filecmp.cmp(draft, file, False):
+            return False
+        return not differ_only_in_chunks(draft, file)
 
     def record(self, name: str) -> Record:
         """Empty if the file cannot be read."""
@@ -71,7 +74,7 @@ class Series:
         return nullcontext(self._folder / name)
 
     def publish(self, draft: Path, name: str) -> None:
-        """A file that has the name already is taken back, unless it has the very same bytes."""
+        """A file that has the name already is taken back, unless it has the same contents."""
         if not self._folder.exists():
             make_folder(self._folder)
         if self.contradicts(draft, name):

@@ -11,6 +11,7 @@ from contextlib import suppress
 import numpy as np
 
 from gridlink import Frame, Grid, Link
+from gridlink.apps.archive.bands import cells_in
 from gridlink.apps.consumer import Consumer
 from gridlink.errors import Timeout
 from gridlink.spec import Coupling, MergedCoupling
@@ -63,7 +64,7 @@ def has_no_source(link: Link, name: str, frame: Frame, places: slice) -> bool:
 
 def without_sources(coupling: Coupling, grid: Grid, band: range, t: int) -> Frame:
     """What that input gives at `t` in cells that have no source: nothing, or a `fill` number."""
-    coupling, exists, fields = coupling.at(t), grid.mask.ravel()[band.start : band.stop], {}
+    coupling, exists, fields = coupling.at(t), cells_in(grid, band).mask, {}
     merge = coupling.merge if isinstance(coupling, MergedCoupling) else None
     for name, spec in coupling.fields.items():
         fill = merge.fill if merge else coupling.input.fill_of(name)

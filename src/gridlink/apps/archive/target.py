@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import structs
 
 from gridlink import Frame, Grid
+from gridlink.apps.archive.bands import batches, cells_in
 from gridlink.apps.choices import same_edges
 from gridlink.errors import ConfigError
 from gridlink.geometry import EARTH_RADIUS, Bools, Cells, Floats
@@ -29,41 +30,52 @@ class Target:
     has_own_sphere: bool = True
     """False for a series that was begun with the model's areas on the default sphere."""
 
-    @cached_property
-    def copies(self) -> Bools:
+    def copies(self, band: range) -> Bools:
         """Halo and fold cells. The model's vectors there need not be those of the originals."""
-        copies = (cells := self.grid.cells()).repeats()
-        if self.dried is not None:
-            copies |= self.dried & structs.replace(cells, mask=cells.mask | self.dried).repeats()
-        return copies
+        copies = self.grid.repeats(np.arange(band.start, band.stop))
+        return copies if self.dried is None else copies | self._dried_copies[band.start : band.stop]
+
+    @cached_property
+    def _dried_copies(self) -> Bools:
+        assert self.dried is not None
+        cells = self.grid.cells()
+        return self.dried & structs.replace(cells, mask=cells.mask | self.dried).repeats()
 
     def radius(self, areas: str) -> float:
         return self.grid.radius if areas == "model" and self.has_own_sphere else EARTH_RADIUS
 
-    def area(self, areas: str) -> Floats:
+    def area(self, areas: str, band: range) -> Floats:
         """In m², for an input with that setting."""
-        return np.where(self.copies, 0, self.grid.cells().area_by(areas)) * self.radius(areas) ** 2
+        steradians = cells_in(self.grid, band).area_by(areas)
+        return np.where(self.copies(band), 0, steradians) * self.radius(areas) ** 2
 
     @cached_property
     def is_sources(self) -> bool:
         """Whether the cells are the source's own."""
-        own, theirs = self.grid.cells(), self.source().cells()
-        if (own.shape, own.rectilinear) != (theirs.shape, theirs.rectilinear):
+        grids = own, theirs = self.grid, self.source()
+        if (own.shape, own.is_rectilinear) != (theirs.shape, theirs.is_rectilinear):
             return False
-        own, theirs = (cells.take(own.mask & theirs.mask) for cells in (own, theirs))
-        return np.array_equal(own.lon, theirs.lon) and np.array_equal(own.lat, theirs.lat)
+        return own.digest == theirs.digest or all(
+            _have_same_corners(*(cells_in(grid, some) for grid in grids))
+            for some in batches(range(own.size))
+        )
 
     def may_turn(self) -> bool:
         """Whether components arrive otherwise as a vector than one by one."""
         return _has_angle(self.grid) or _has_angle(self.source())
 
-    def angle(self) -> Floats | None:
-        """Of the axes along which vectors are written."""
-        directed = self._components() or _has_angle(self.grid)
-        angle = self.source().cells().angle if directed and self.is_sources else None
-        if angle is None or self.dried is None or (own := self.grid.cells().angle) is None:
+    def has_angle(self) -> bool:
+        """Whether vectors are written along other axes than east and north."""
+        directed = bool(self._components()) or _has_angle(self.grid)
+        return directed and self.is_sources and _has_angle(self.source())
+
+    def angle(self, band: range) -> Floats:
+        """Of those axes."""
+        angle = cells_in(self.source(), band).angle
+        assert angle is not None
+        if self.dried is None or (own := cells_in(self.grid, band).angle) is None:
             return angle
-        return np.where(self.dried, own, angle)
+        return np.where(self.dried[band.start : band.stop], own, angle)
 
     def names(self) -> dict[str, dict[str, str]]:
         """The attributes that change for each field whose name speaks of the source's axes."""
@@ -81,8 +93,8 @@ class Target:
         for field, name in self._components().items():
             if self.is_sources:
                 return
-            cells, along_axes = self.source().cells(), component_of(name) in _ALONG_AXES
-            turned = cells.angle is not None and bool((cells.angle[cells.mask] % 360).any())
+            source, along_axes = self.source(), component_of(name) in _ALONG_AXES
+            turned = _is_turned(source)
             said = f'{coupling.key}: "{field}" is {name}, and the grid of {origin}'
             if along_axes and turned and field not in paired:
                 raise ConfigError(
@@ -90,7 +102,7 @@ class Target:
                     'output its pairs, as in vectors = [["u", "v"]], and read both components; '
                     "or archive it on the source's own grid."
                 )
-            if strictly and along_axes and cells.angle is None and _rows_bend(cells):
+            if strictly and along_axes and not _has_angle(source) and _rows_bend(source):
                 raise ConfigError(
                     f"{said} has rows that do not run east, but no angle. Give the grid its "
                     "angle and the output its vectors, or archive it on the source's own grid."
@@ -113,7 +125,7 @@ class Target:
 
     def fitter(self, joined: Grid, band: range, keep_axes: bool) -> Callable[[Frame], Frame]:
         """From the reads of a rank that joined with these cells, to what it writes."""
-        copies, pairs, turn = self.copies[band.start : band.stop], self.coupling.vectors, None
+        copies, pairs, turn = self.copies(band), self.coupling.vectors, None
         reads = self.coupling.each_part()[0].input.fields.items()
         factors = {name: read.conversion.factor if read.conversion else 1 for name, read in reads}
         dried = np.zeros_like(copies) if self.dried is None else self.dried[band.start : band.stop]
@@ -126,7 +138,7 @@ class Target:
                 if given.angle is None and dried.any():
                     known = dried & (wanted.area() > 0)
                     wanted = structs.replace(wanted, mask=wanted.mask | known)
-                if self.angle() is None:  # Nothing in the file would tell of other axes.
+                if not self.has_angle():  # Nothing in the file would tell of other axes.
                     wanted = structs.replace(wanted, angle=None)
             elif not keep_axes:
                 wanted = structs.replace(given, angle=None)
@@ -164,6 +176,17 @@ def _has_angle(grid: Grid) -> bool:
     return grid.cells([]).angle is not None
 
 
+def _is_turned(grid: Grid) -> bool:
+    """Whether any unmasked cell's axes are not east and north."""
+    parts = (cells_in(grid, some).unmasked().angle for some in batches(range(grid.size)))
+    return _has_angle(grid) and any(each is not None and (each % 360).any() for each in parts)
+
+
+def _have_same_corners(own: Cells, theirs: Cells) -> bool:
+    own, theirs = (cells.take(own.mask & theirs.mask) for cells in (own, theirs))
+    return np.array_equal(own.lon, theirs.lon) and np.array_equal(own.lat, theirs.lat)
+
+
 def _turn(given: Cells, wanted: Cells) -> Floats | None:
     """(2, 2, cells): undoes the projection from the wanted axes on the given ones."""
     exists = given.mask & wanted.mask
@@ -175,11 +198,15 @@ def _turn(given: Cells, wanted: Cells) -> Floats | None:
     return np.moveaxis(turn, 0, -1)
 
 
-def _rows_bend(cells: Cells) -> bool:
+def _rows_bend(grid: Grid) -> bool:
     """Whether a curvilinear grid's rows are anywhere more than a degree from east and west."""
-    if cells.rectilinear or len(cells.shape) != 2:
+    if grid.is_rectilinear or len(grid.shape) != 2:
         return False
-    lon, lat, mask = (each.reshape(cells.shape) for each in (*cells.centres(), cells.mask))
-    east = (np.diff(lon) + 180) % 360 - 180
-    bent = abs(np.diff(lat)) > np.tan(np.radians(1)) * abs(east) * np.cos(np.radians(lat[:, 1:]))
-    return bool((bent & mask[:, 1:] & mask[:, :-1]).any())
+    for start in range(0, grid.size, grid.shape[1]):
+        row = cells_in(grid, range(start, start + grid.shape[1]))
+        lon, lat = row.centres()
+        east = (np.diff(lon) + 180) % 360 - 180
+        bent = abs(np.diff(lat)) > np.tan(np.radians(1)) * abs(east) * np.cos(np.radians(lat[1:]))
+        if (bent & row.mask[1:] & row.mask[:-1]).any():
+            return True
+    return False
