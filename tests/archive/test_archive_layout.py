@@ -49,7 +49,8 @@ def test_the_library_reads_back_what_the_ranks_wrote(tmp_path_factory, specs, re
             cells = range(grid.size * rank // ranks, grid.size * (rank + 1) // ranks)
             own = {name: field[..., cells.start : cells.stop] for name, field in fields.items()}
             frame = Frame(40, (30, 40), own, lambda name, own=own: 0.5 * ~own[name].mask)
-            for offset, content in layout(text, reduce, grid).extents(20, 40, frame, cells):
+            made = layout(text, reduce, grid)
+            for offset, content in [*made.opening(cells), *made.extents(20, 40, frame, cells)]:
                 file.seek(offset)
                 file.write(content)
     with netCDF4.Dataset(path) as found:

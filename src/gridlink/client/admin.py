@@ -381,15 +381,18 @@ def _grid(folder: RunFolder, view: ClusterMetadata, component: str, name: str) -
     shards, footprints = view.components[component].shards, view.footprints.get(component, {})
 
     def fetch() -> Iterator[list[Registration]]:
-        for body in _answers(folder, view, component, "registrations", component, 10):
-            if body is None:
-                raise Timeout(f"{component} has not joined.")
-            yield [*unpack_registrations(body.data).values()]
+        return map(unpacked, _answers(folder, view, component, "registrations", component, 10))
+
+    def unpacked(body: Body | None) -> list[Registration]:
+        if body is None:
+            raise Timeout(f"{component} has not joined.")
+        return [*unpack_registrations(body.data).values()]
 
     if not shards or shards.keys() - footprints.keys():
         raise Timeout(f"{component} has not joined.")
-    origin = view.run.generation, view.run.history, sorted(footprints.items())
-    return assembled(folder.path, component, name, xxh3_128_digest(codec.encode(origin)), fetch)
+    count = sum(each.grids[name].owned.count for each in footprints.values() if name in each.grids)
+    origin = codec.encode((view.run.generation, view.run.history, sorted(footprints.items())))
+    return assembled(folder.path, component, name, count, xxh3_128_digest(origin), fetch)
 
 
 def registrations(folder: RunFolder, view: ClusterMetadata, component: str) -> list[Registration]:
@@ -474,7 +477,8 @@ def _ask_shard(
                 tunnel = [m.Tunnel(holder.life, request.shard)] * (way != holder.address)
                 caller.send(way, msgspec.structs.replace(request, epoch=asked), [*tunnel, m.Ping()])
     if caller.reply is not None:
-        return caller.body
+        body, caller.body = caller.body, None  # Only the collector frees the caller.
+        return body
     cause = f": {not_back(awaits)}" if (awaits := placements[request.shard].awaits) else ""
     raise Timeout(
         f"The holders of shard {request.shard} have not answered in {timeout:g} s{cause}."

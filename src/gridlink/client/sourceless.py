@@ -5,7 +5,6 @@ from gridlink.config.coupling import inputs_of
 from gridlink.errors import Timeout
 from gridlink.plan import codec
 from gridlink.plan.registration import seam_reads, seam_suffix
-from gridlink.plan.schedule import ShardSchedule
 from gridlink.wire.folder import RunFolder
 
 
@@ -21,12 +20,11 @@ def sourceless_ranks(
         seams, bodies = seam_reads(part).items(), []
         for seam in 0, *(seam for seam, reads in seams if since is not None and since < reads.stop):
             name = key + seam_suffix(seam)
-            if not (found := _inspect(folder, view, component, "schedule", name, timeout)):
+            if not (found := _inspect(folder, view, component, "reached", name, timeout)):
                 raise Timeout(f"{key} is not planned yet.", component)
             bodies += found
         for body in bodies:
-            for rank, share in codec.decode(body.data, ShardSchedule).parts.items():
-                ranks.add(rank)
-                if any(finish.size for finish in share.finishes):
-                    reached.add(rank)
+            answer = codec.decode(body.data, dict[int, bool])
+            ranks.update(answer)
+            reached.update(filter(answer.get, answer))
     return ranks - reached

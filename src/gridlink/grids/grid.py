@@ -227,6 +227,7 @@ class Grid:
     @classmethod
     def _of_mapped(cls, mapped: Mapped, remake: Callable[[], "Grid"]) -> "Grid":
         header, arrays = mapped.header, mapped.mapped()
+        arrays |= {name: np.array(line) for name, line in header.lines.items()}
         across, up = arrays.get("lon_centres"), arrays.get("lat_centres")
         grid = cls(
             header.shape,
@@ -302,12 +303,14 @@ class Grid:
     @property
     def lon(self) -> Floats:
         """In degrees: the edges if the grid is rectilinear, or else (cells, corners)."""
-        self._check_copy()
+        if not self.is_rectilinear:
+            self._check_copy()
         return self._lon
 
     @property
     def lat(self) -> Floats:
-        self._check_copy()
+        if not self.is_rectilinear:
+            self._check_copy()
         return self._lat
 
     @property
@@ -379,6 +382,7 @@ class Grid:
         if stored := self._mapped:
             arrays: dict[str, Any] = {name: stored.take(name, chosen) for name in stored.shapes}
             if all(each is not None for each in arrays.values()):
+                arrays |= {name: np.array(line) for name, line in stored.header.lines.items()}
                 arrays["parallels"] = self.parallels or UNSET
                 return Cells(shape=self.shape, index=chosen, mask=exists, **arrays)
             self._mend()

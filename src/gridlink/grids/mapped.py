@@ -1,4 +1,4 @@
-"""A large grid of polygons, which one rank reads for all, and leaves in the run's folder.
+"""A large grid, which one rank reads for all, and leaves in the run's folder.
 
 Every rank fetches from that copy only the blocks that have its own cells. It can always be made
 again, so one that is outdated or damaged is passed over. See journal/mapped-grids.md.
@@ -66,10 +66,11 @@ class Header(msgspec.Struct, frozen=True):
     parallels: bool = False
     mask_bits: bytes = b""
     radius: float = EARTH_RADIUS
+    lines: dict[str, list[float]] = {}
+    """A rectilinear grid's edges, and any centres."""
 
 
 Mapped = BlockFile[Header]
-"""That of a rectilinear grid has no arrays, since such a grid is small."""
 
 
 @contextmanager
@@ -128,17 +129,21 @@ def write_batches(
     first, size, bits = next(batches := iter(batches)), math.prod(shape), bytearray()
     shapes = {name: (size, *array.shape[1:]) for name, array in _arrays(first).items()}
     parallels, is_masked = bool(first.parallels), False
-    header = Header({}, origin, shape, "", parallels, bytes(math.ceil(size / 8)))
+    axes = {name: getattr(first, name) for name in _ARRAYS if name not in shapes}
+    lines = {name: axis.tolist() for name, axis in axes.items() if axis is not None}
+    header = Header({}, origin, shape, "", parallels, bytes(math.ceil(size / 8)), lines=lines)
     with writing(place, shapes, header) as draft:
         for cells in chain([first], batches):
             for name, array in _arrays(cells).items():
                 draft.append(name, array)
             bits += np.packbits(cells.mask).tobytes()
             is_masked |= not cells.mask.all()
-        lon, lat, *extras = map(draft.content, shapes)
+        parts = {name: draft.content(name) for name in shapes}
+        parts |= {name: iter([axes[name].tobytes()]) for name in lines}
+        lon, lat, *extras = (parts.get(name, ()) for name in _ARRAYS)
         content = chain(lon, lat, [bytes(bits)] * is_masked, *extras)
-        given = [name in shapes for name in _ARRAYS[2:]]
-        digest = digest_of(shape, False, given, parallels, content)
+        given = [name in parts for name in _ARRAYS[2:]]
+        digest = digest_of(shape, first.rectilinear, given, parallels, content)
         draft.header = replace(header, digest=digest, mask_bits=bytes(bits))
 
 
@@ -178,6 +183,7 @@ def _read_noting_sources(read: Callable[[], G]) -> tuple[G, dict[bytes, Version]
 
 
 def _write(place: Path, grid: Whole, sources: dict[bytes, Version]) -> None:
+    """A rectilinear grid is quickly read, so its copy is empty, and only tells that it is one."""
     header, arrays = Header(sources), {}
     if not grid.is_rectilinear:
         arrays = _arrays(cells := grid.cells())
@@ -189,4 +195,6 @@ def _write(place: Path, grid: Whole, sources: dict[bytes, Version]) -> None:
 
 
 def _arrays(cells: Cells) -> dict[str, Floats]:
-    return {name: array for name in _ARRAYS if (array := getattr(cells, name)) is not None}
+    """Those that have a row for each cell."""
+    names = _ARRAYS[4 * cells.rectilinear :]
+    return {name: array for name in names if (array := getattr(cells, name)) is not None}

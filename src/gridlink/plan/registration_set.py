@@ -34,16 +34,18 @@ def whole_grid(ranks: Sequence[Registration], name: str) -> Grid:
     return grid_around(as_owned([registration.grids[name] for registration in ranks]))
 
 
+def on_grid(cells: Cells, values: NDArray[Any]) -> NDArray[Any]:
+    """These cells' values, shaped like their grid, with 0 for any other cells."""
+    whole = np.zeros((math.prod(cells.shape), *values.shape[1:]), values.dtype)
+    whole[cells.index] = values
+    return whole.reshape(*cells.shape, *values.shape[1:])
+
+
 def grid_around(cells: Cells) -> Grid:
     """Any other cells are masked, and as polygons have 0 for every coordinate."""
-
-    def on_grid(values: NDArray[Any]) -> NDArray[Any]:
-        whole = np.zeros((math.prod(cells.shape), *values.shape[1:]), values.dtype)
-        whole[cells.index] = values
-        return whole.reshape(*cells.shape, *values.shape[1:])
-
     polygons = partial(Grid.polygons, parallels=bool(cells.parallels))
-    make, laid_out = (Grid.rectilinear, np.asarray) if cells.rectilinear else (polygons, on_grid)
+    spread = partial(on_grid, cells)
+    make, laid_out = (Grid.rectilinear, np.asarray) if cells.rectilinear else (polygons, spread)
     centres = None
     if cells.lon_centres is not None and cells.lat_centres is not None:
         centres = laid_out(cells.lon_centres), laid_out(cells.lat_centres)
@@ -51,8 +53,8 @@ def grid_around(cells: Cells) -> Grid:
         return make(
             laid_out(cells.lon),
             laid_out(cells.lat),
-            on_grid(cells.mask),
+            spread(cells.mask),
             centres=centres,
-            model_area=None if cells.model_area is None else on_grid(cells.model_area),
-            angle=None if cells.angle is None else on_grid(cells.angle),
+            model_area=None if cells.model_area is None else spread(cells.model_area),
+            angle=None if cells.angle is None else spread(cells.angle),
         )

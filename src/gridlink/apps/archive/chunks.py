@@ -11,10 +11,16 @@ import netCDF4
 
 from gridlink.apps.archive.dataset import dataset
 
-MOST = 1 << 18
+_MOST = 1 << 18
 """The most cells of a grid that is not cut, and the most values in a chunk of one that is."""
 _ROWS = {"cell", "y", "lat"}
 """The dimensions along which a grid is cut."""
+
+
+def is_large(file: netCDF4.Dataset) -> bool:
+    """Whether its grid is to be cut."""
+    across = file.dimensions.keys() & {*_ROWS, "x", "lon"}
+    return math.prod(len(file.dimensions[name]) for name in across) > _MOST
 
 
 def chunk_of(variable: "netCDF4.Variable[Any]", is_cut: bool) -> list[int]:
@@ -24,7 +30,7 @@ def chunk_of(variable: "netCDF4.Variable[Any]", is_cut: bool) -> list[int]:
         chunk[:-2] = [1] * (len(chunk) - 2)
     for axis, name in enumerate(variable.dimensions):
         if is_cut and name in _ROWS:
-            chunk[axis] = min(chunk[axis], max(1, MOST * chunk[axis] // math.prod(chunk)))
+            chunk[axis] = min(chunk[axis], max(1, _MOST * chunk[axis] // math.prod(chunk)))
     return chunk
 
 

@@ -63,8 +63,8 @@ class Compressor:
         return small
 
     def _write(self, draft: Path, small: Path, layout: Layout) -> None:
-        is_cut = layout.size > chunks.MOST
         with dataset(draft) as source:
+            is_cut = chunks.is_large(source)
             if layout not in self._openings:
                 _write_opening(source, small, is_cut)
                 self._openings[layout] = self._kept(small)

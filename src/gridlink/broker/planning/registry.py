@@ -20,6 +20,7 @@ from gridlink.plan.footprint import Footprint, find_fault, footprint
 from gridlink.plan.registration import SEAM, Registration
 from gridlink.plan.registration_set import pack_registrations, unpack_registrations
 from gridlink.plan.rivers import surroundings
+from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.vectors_and_totals import plan_name, stored_revisions
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -43,6 +44,8 @@ class Registry:
         self._early: list[tuple[Peer, m.QueryCells, Body | None]] = []
         self._cell_servers: dict[tuple[str, str, int], CellQueryServer] = {}
         """By component and grid, or for a seam by component and coupling."""
+        self._reached: dict[bytes, Body] = {}
+        """By a schedule's digest. Each rank of an archiver asks every shard."""
         self.queries: dict[str, ScatterGather] = {}
         self.stored_plans = stored_revisions(self._state.schedules)
         """Those that the epoch began with."""
@@ -286,9 +289,16 @@ class Registry:
         elif inspect.what == "registrations" and self.whole(inspect.name):
             self.compute(inspect.name, _packed, done, failed)
         elif blob:
-            self._epoch.compute(
-                "plan", [blob], lambda b: Body(b[0]), done, lambda e: failed(as_failure(e, ""))
-            )
+            digest = blob.digest
+
+            def answer(buffers: list[Buffer]) -> Body:
+                if inspect.what != "reached":
+                    return Body(buffers[0])
+                if digest not in self._reached:
+                    self._reached[digest] = _reached(codec.decode(buffers[0], ShardSchedule))
+                return self._reached[digest]
+
+            self._epoch.compute("plan", [blob], answer, done, lambda e: failed(as_failure(e, "")))
         else:
             peer.send(m.Okay(inspect.ticket))
 
@@ -318,6 +328,11 @@ def as_failure(error: Exception, component: str) -> Failure:
 
 def _packed(ranks: Ranks) -> Body:
     return Body.of(pack_registrations(ranks))
+
+
+def _reached(schedule: ShardSchedule) -> Body:
+    parts = schedule.parts.items()
+    return Body.of(codec.encode({rank: any(f.size for f in p.finishes) for rank, p in parts}))
 
 
 def _around(coupling: Coupling, question: Body, ranks: Ranks) -> Body:
