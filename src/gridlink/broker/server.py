@@ -32,6 +32,7 @@ from gridlink.cluster.store.embedded_etcd.seat import Seat
 from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError
 from gridlink.grids.batches import on_cores
+from gridlink.regrid import map_index
 from gridlink.util.free_memory import free_memory
 from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import sockets, transport
@@ -184,6 +185,7 @@ class Server:
         threading.Thread(target=self.courier.run, name="courier", daemon=True).start()
         self._planning_cores = min(8, int(card.cores))  # More would mostly add memory.
         sizes = {"compute": cores, "fold": min(2, cores), "plan": 2, "disk": 4, "store": 2}
+        map_index.look_in(folder.path)
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run, card.heir)
         digests, marks = self._disk.beside(".digests"), MarkFiles(self._disk)

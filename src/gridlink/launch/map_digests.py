@@ -34,9 +34,14 @@ def in_words(keys: Collection[str]) -> list[str]:
 
 
 def record(run: RunSpec, folder: RunFolder) -> None:
+    """The maps that the job begins with. The large ones are indexed for its brokers."""
     old = _recorded(folder)
     if (new := _present(run, old)) != old:
         write_whole(folder.path / _FILE, msgspec.json.encode(new))
+    for key, each in new.items():
+        from gridlink.regrid.map_indexing import ensure_index
+
+        ensure_index(folder.path, couplings(run.components)[key].input.weights, each.digest)
 
 
 def copy(parent: RunFolder, branch: RunFolder) -> None:

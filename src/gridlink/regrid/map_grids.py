@@ -13,6 +13,7 @@ from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.search import coinciding
 from gridlink.regrid.map_checks import REMAKE
+from gridlink.regrid.map_index import index_of
 
 _ASTRAY = 0.25
 """A centre that is further from the grid's than this share of the cell's diameter is another's."""
@@ -53,6 +54,8 @@ def per_cell(file: File, name: str, cells: int, wanted: Ints | None = None) -> F
         return file.numbers(name).reshape(cells, -1)
     batches, order = file.batches(name), np.argsort(wanted, kind="stable")
     found, ascending = np.empty((len(wanted), *shape[1:])), wanted[order]
+    if (index := index_of(file.path)) and (stored := index.values(name, ascending)) is not None:
+        found[order], batches = stored, []
     for batch in batches:
         first, last = np.searchsorted(ascending, [batch.start, batch.stop])
         if first < last:

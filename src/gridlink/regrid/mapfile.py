@@ -7,7 +7,7 @@ import logging
 import math
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache
 from typing import Any
 
@@ -30,6 +30,7 @@ from gridlink.regrid.map_grids import (
     side_of,
     size_of,
 )
+from gridlink.regrid.map_index import index_of
 from gridlink.regrid.overlaps import TWICE
 from gridlink.regrid.rows import Rows, collect
 from gridlink.regrid.union import covered_once
@@ -90,7 +91,7 @@ def needs_negatives(path: str | os.PathLike[str]) -> bool:
     From a fine grid to a coarse one all weights are small, so they are compared with the largest.
     """
     with open_file(path) as file:
-        lowest, highest = _extremes(file)
+        lowest, highest = extremes(file)
         says_so = "second" in file.text(None, "ESMF_regrid_method").lower()
         least = _ROUNDING if says_so else _SLIVER * min(highest, 1)
         return lowest < -least and not _why_unconserving(file)
@@ -155,7 +156,8 @@ def _is_unmasked(file: File, role: str, cells: Cells) -> Bools:
     unmasked = np.full(len(cells), role == "target")
     if side.mask in file:
         unmasked = per_cell(file, side.mask, size, cells.index)[:, 0] > 0
-    for _, address in _links(file, **{role: size}):
+    own = _links_to(file, cells.index, size) if role == "target" else links(file, source=size)
+    for _, address, *_ in own:
         unmasked[_matches(cells.index, address)[0]] = True
     return unmasked
 
@@ -166,8 +168,8 @@ def sloped_sources(path: str | os.PathLike[str], source: Cells) -> Ints:
     Those cannot be taken out of it, so it is refused if one is absent from `source`.
     """
     with open_file(path) as file:
-        links = _links(file, target=math.inf, source=math.prod(source.shape))
-        weight, row, column = map(np.concatenate, zip(*links, strict=True))
+        every = links(file, target=math.inf, source=math.prod(source.shape))
+        weight, row, column = map(np.concatenate, zip(*every, strict=True))
         sloped = distinct(column[np.isin(row, row[weight < -_ROUNDING])])
         for absent in sloped[~locate(source.index[source.mask], sloped)[1]][:1]:
             raise file.error(
@@ -216,7 +218,7 @@ def _averages(path: str, _version: Version) -> bool:
 
 def _rows_sum_to_one(file: File) -> bool:
     rows, totals = np.zeros(0, np.int64), np.zeros(0)
-    for weight, row in _links(file, target=math.inf):
+    for weight, row in links(file, target=math.inf):
         rows, place = np.unique(np.append(rows, row), return_inverse=True)
         totals = sums(place, np.append(totals, weight), len(rows))
     return bool((abs(totals - 1) < _SLIVER).all())
@@ -247,7 +249,7 @@ def with_shares_of_area(
 def unused(path: str | os.PathLike[str]) -> str:
     """What of the map is left out, if anything is. Raises ConfigError if it cannot be applied."""
     with open_file(path) as file:
-        _extremes(file)
+        extremes(file)
         return _unused(file)
 
 
@@ -262,11 +264,13 @@ def needs_gradients(path: str | os.PathLike[str]) -> bool:
 
 def has_negatives(path: str | os.PathLike[str]) -> bool:
     with open_file(path) as file:
-        return _extremes(file)[0] < 0
+        return extremes(file)[0] < 0
 
 
-def _extremes(file: File) -> tuple[float, float]:
+def extremes(file: File) -> tuple[float, float]:
     """The lowest and the highest of the weights, and of 0."""
+    if index := index_of(file.path):
+        return index.header.extremes
     lowest = highest = 0.0
     for _, weight in _weights(file):
         lowest = float(np.fmin.reduce(weight, initial=lowest))
@@ -317,7 +321,7 @@ def _adds_totals(file: File) -> bool:
     """Whether it hands each source whole to one target, whatever their areas."""
     is_named = "destination to source" in file.text(None, "ESMF_regrid_method").lower()
     columns = []
-    for weight, column in _links(file, source=math.inf) if is_named else ():
+    for weight, column in links(file, source=math.inf) if is_named else ():
         if (weight != 1).any():
             return False
         columns.append(column)
@@ -328,22 +332,22 @@ def why_no_shares(path: str | os.PathLike[str]) -> str:
     """What shows that its rows' sums are not the covered shares of cells, if anything does."""
     with open_file(path) as file:
         is_local = file.text(None, "map_method").lower().startswith("locally")
-        if is_local or not any(_links(file)):
+        if is_local or not any(links(file)):
             return ""  # `refuse_local` leaves no choice.
         source, target = side_of(file, "source"), side_of(file, "target")
         sizes = {"target": size_of(file, target), "source": size_of(file, source)}
         if not 0 <= sizes["target"] <= MAX_VALUES:
             raise file.error(f"this map's target grid has {sizes['target']:,} cells. {REMAKE}")
         total = np.zeros(sizes["target"])
-        for weight, row, _ in _links(file, **sizes):
+        for weight, row, _ in links(file, **sizes):
             np.add.at(total, row, weight)
         for first in range(0, len(total), _CELLS_AT_ONCE):
             linked = first + np.flatnonzero(total[first : first + _CELLS_AT_ONCE])
             total[linked] *= _rescaling(file, target, len(total), linked)
         if total.max() > 1 + TWICE:
             return f"gives target cell {total.argmax()} a fraction of {total.max():.4g}"
-        links = (np.stack(cells) for _, *cells in _links(file, **sizes))
-        row, column = np.hstack([each[:, total[each[0]] < 1 - TWICE] for each in links])
+        pairs = (np.stack(cells) for _, *cells in links(file, **sizes))
+        row, column = np.hstack([each[:, total[each[0]] < 1 - TWICE] for each in pairs])
         for link in np.flatnonzero(lie_apart(file, column, row))[:1]:
             return f"moves source cell {column[link]} to target cell {row[link]}, which lies apart"
     return ""
@@ -356,7 +360,7 @@ def why_routing(path: str | os.PathLike[str]) -> str:
             return "hands each source to its nearest targets"
         sizes = {role: size_of(file, side_of(file, role)) for role in ("source", "target")}
         linked: list[Ints] = [np.zeros(0, np.int64)] * 2
-        for _, *cells in _links(file, **sizes):
+        for _, *cells in links(file, **sizes):
             linked = [np.union1d(*each) for each in zip(linked, cells, strict=True)]
         return "links places that lie apart, as land and sea do" * lie_elsewhere(file, *linked)
 
@@ -402,7 +406,7 @@ def links_of(
 
 def _links_of(file: File, role: str, index: Ints, targets: int) -> tuple[Ints, Ints, Floats]:
     kept = [(index[:0], index[:0], np.zeros(0))]
-    for weight, row, column in _links(file, target=targets, source=math.inf):
+    for weight, row, column in links(file, target=targets, source=math.inf):
         own = locate(index, row if role == "target" else column)[1]
         kept.append((row[own], column[own], weight[own]))
     row, column, weight = map(np.concatenate, zip(*kept, strict=True))
@@ -473,7 +477,7 @@ def _delivered(file: File) -> Floats | None:
         return None
     delivered, repeated = np.zeros(len(theirs)), np.zeros(len(theirs), bool)
     is_copy = coincide(file, target, len(ours))
-    for weight, row, column in _links(file, target=len(ours), source=len(theirs)):
+    for weight, row, column in links(file, target=len(ours), source=len(theirs)):
         np.add.at(delivered, column, weight * ours[row])
         repeated[column[is_copy[row]]] = True
     share: Floats = np.divide(delivered, theirs, out=np.ones(len(theirs)), where=theirs > 0)
@@ -508,8 +512,8 @@ def _with_true_fractions(file: File, rows: Rows, source: Cells, target: Cells) -
 
     CDO weighs each copy of a cell in full, and such a row cannot show it. Only the first is kept.
     """
-    links = rows.targets() * math.prod(source.shape) + _originals(rows, source)
-    once = np.unique(links, return_index=True)[1]
+    pairs = rows.targets() * math.prod(source.shape) + _originals(rows, source)
+    once = np.unique(pairs, return_index=True)[1]
     rows = collect(len(rows), rows.targets()[once], rows.sources[once], rows.weights[once])
     cell, fraction = rows.targets(), _true_overlaps(file, source, target).sums()
     weight = rows.weights * (fraction[cell] / rows.sums()[cell])
@@ -526,7 +530,7 @@ def _entries(file: File, target: Cells, sources: float = math.inf) -> tuple[Ints
     """Of the unmasked target cells: places in `target`, global source indices and weights."""
     index, size = target.index[target.mask], math.prod(target.shape)
     kept = [(index[:0], index[:0], np.zeros(0))]
-    for weight, row, column in _links(file, target=size, source=sources):
+    for weight, row, column in _links_to(file, index, size, sources):
         place, link = _matches(index, row)
         kept.append((place, column[link], weight[link]))
     place, column, weight = map(np.concatenate, zip(*kept, strict=True))
@@ -545,7 +549,7 @@ def _matches(ascending: Ints, address: Ints) -> tuple[Ints, Ints]:
     return first[link] + version, link
 
 
-def _links(file: File, **sizes: float) -> Iterator[tuple[NDArray[Any], ...]]:
+def links(file: File, **sizes: float) -> Iterator[tuple[NDArray[Any], ...]]:
     """Batches of the used links: their weights, and their cells on each side that is named.
 
     OASIS fills unused links with weight 0 and address 0.
@@ -556,6 +560,17 @@ def _links(file: File, **sizes: float) -> Iterator[tuple[NDArray[Any], ...]]:
         cells = [_addresses(file, name, batch, used, size) for name, size in sides]
         if used.any():
             yield weight[used], *cells
+
+
+def _links_to(
+    file: File, wanted: Ints, targets: int, sources: float = math.inf
+) -> Iterable[tuple[NDArray[Any], ...]]:
+    """As `links` with both sides, but those of other targets may be left out."""
+    index = index_of(file.path)
+    fits = index and index.header.targets == targets and index.header.sources <= sources
+    if index and fits and (own := index.links(wanted)):
+        return [own]
+    return links(file, target=targets, source=sources)
 
 
 def _weights(file: File) -> Iterator[tuple[slice, Floats]]:
@@ -575,8 +590,8 @@ def _weights(file: File) -> Iterator[tuple[slice, Floats]]:
 
 
 def _addresses(file: File, name: str, batch: slice, used: Bools, cells: float) -> Ints:
-    if (shape := file.shape(name)) != (links := file.shape(_weights_name(file))[:1]):
-        raise file.error(f'"{name}" has shape {shape}, but there are {links[0]} weights.')
+    if (shape := file.shape(name)) != (count := file.shape(_weights_name(file))[:1]):
+        raise file.error(f'"{name}" has shape {shape}, but there are {count[0]} weights.')
     address = file.integers(name, at=file.along(name, batch))[used]
     if len(address) and (address.min() < 1 or address.max() > cells):
         raise file.error(

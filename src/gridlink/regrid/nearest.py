@@ -1,11 +1,14 @@
 """The nearest cell, by the great-circle distance between centres."""
 
+from itertools import chain
+
 import numpy as np
 
-from gridlink.grids.arrays import Floats, Ints, dot, unit
+from gridlink.grids.arrays import Floats, Ints, dot, spread, unit
 from gridlink.grids.cells import Cells
 from gridlink.grids.edges import SINGLE_PRECISION
 from gridlink.grids.polygons import tolerance
+from gridlink.regrid.poles import in_portions, thinned
 
 _TIE = 1e-13
 """Distances that differ by less than this, in radians, are equal."""
@@ -21,27 +24,44 @@ def closest(cells: Cells, among: Cells) -> tuple[Ints, Floats]:
     from scipy.spatial import KDTree
 
     among = among.counted()
-    index, degrees = np.full(len(cells), -1), np.full(len(cells), np.inf)
     if not len(among):
-        return index, degrees
-    tree = KDTree(among.points(), leafsize=32, balanced_tree=False, compact_nodes=False)
-    points = cells.points()
-    unsettled, count = np.arange(len(cells)), 2
+        return np.full(len(cells), -1), np.full(len(cells), np.inf)
+    sources, targets = among.points(), cells.points()
+    (kept, stands), (asking, asker) = thinned(sources), thinned(targets)
+    tree = KDTree(sources[kept], leafsize=32, balanced_tree=False, compact_nodes=False)
+    chosen, least = np.zeros(len(asking), np.int64), np.zeros(len(asking))
+    is_crowded = np.append(np.bincount(stands) > 1, False)  # The last is for no neighbour.
+    has_rivals, is_rival = np.zeros(len(asking), bool), np.zeros(len(is_crowded), bool)
+    unsettled, count = np.arange(len(asking)), 2
     while len(unsettled):
-        chords, places = tree.query(points[unsettled], count)
-        tied = chords <= chords[:, :1] + _TIE
-        chosen = np.where(tied, places, tree.n).min(axis=1)
-        if (shared := np.flatnonzero(tied[:, 1] & (chords[:, 0] <= _SAME_CENTRE))).size:
-            others = np.where(tied[shared], places[shared], chosen[shared, None])
-            chosen[shared] = _itself(cells.take(unsettled[shared]), among, others)
-        index[unsettled] = among.index[chosen]
-        degrees[unsettled] = np.degrees(2 * np.arcsin(np.minimum(chords[:, 0] / 2, 1)))
-        unsettled, count = unsettled[tied[:, -1]], count * 4
-    return index, degrees
+        left = []
+        for some in in_portions(unsettled, count):
+            chords, places = tree.query(targets[asking[some]], count)
+            tied = chords <= chords[:, :1] + _TIE
+            chosen[some], least[some] = np.where(tied, places, tree.n).min(axis=1), chords[:, 0]
+            shared = (tied[:, 1] | is_crowded[places[:, 0]]) & (chords[:, 0] <= _SAME_CENTRE)
+            has_rivals[some], is_rival[places[shared][tied[shared]]] = shared, True
+            left.append(some[tied[:, -1]])
+        unsettled, count = np.concatenate(left), count * 4
+    index, least = among.index[kept[chosen[asker]]], least[asker]
+    if (shared := has_rivals[asker]).any():
+        itself = _itself(cells.take(shared), among.take(is_rival[stands]), least[shared] + _TIE)
+        index[shared] = np.where(itself < 0, index[shared], itself)
+    return index, np.degrees(2 * np.arcsin(np.minimum(least / 2, 1)))
 
 
-def _itself(cells: Cells, among: Cells, places: Ints) -> Ints:
-    """Of each cell's row of places, the first that has its centroid; or else the first of all."""
-    apart = unit(among.moments()[places]) - unit(cells.moments())[:, None]
-    same = dot(apart, apart) <= tolerance(cells.area(), cells.diameters())[:, None] ** 2
-    return np.asarray(np.where(same, places, places + len(among)).min(axis=1) % len(among))
+def _itself(cells: Cells, among: Cells, within: Floats) -> Ints:
+    """For each cell, the lowest index with its centroid and a centre so near to its own, or -1."""
+    from scipy.spatial import KDTree
+
+    ours, theirs = unit(cells.moments()), unit(among.moments())
+    near = tolerance(cells.area(), cells.diameters())
+    found = KDTree(theirs).query_ball_point(ours, 2 * near + _TIE)
+    cell = spread(np.fromiter(map(len, found), np.int64))[0]
+    other = np.fromiter(chain.from_iterable(found), np.int64)
+    centroids, centres = theirs[other] - ours[cell], among.points()[other] - cells.points()[cell]
+    same = dot(centroids, centroids) <= near[cell] ** 2
+    same &= dot(centres, centres) <= within[cell] ** 2
+    first = np.full(len(cells), len(among))
+    np.minimum.at(first, cell[same], other[same])
+    return np.asarray(np.append(among.index, -1)[first])

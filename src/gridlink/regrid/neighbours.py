@@ -7,6 +7,7 @@ import numpy as np
 from gridlink.grids.arrays import Bools, Floats, Ints, dot
 from gridlink.grids.cells import Cells
 from gridlink.regrid.nearest import closest
+from gridlink.regrid.poles import in_portions, thinned
 from gridlink.regrid.rows import Rows, collect
 
 _TIE = 1e-13
@@ -45,14 +46,19 @@ def search(points: Floats, among: Floats, count: int) -> tuple[Ints, Floats]:
     from scipy.spatial import KDTree
 
     count = min(count, len(among))
-    found = np.zeros((len(points), count), np.int64)
-    tree = KDTree(among, leafsize=32, balanced_tree=False, compact_nodes=False)
-    unsettled, asked = np.arange(len(points) if count else 0), count + 1
+    kept, (asking, asker) = thinned(among, max(count, 1))[0], thinned(points)
+    found = np.zeros((len(asking), count), np.int64)
+    tree = KDTree(among[kept], leafsize=32, balanced_tree=False, compact_nodes=False)
+    unsettled, asked = np.arange(len(asking) if count else 0), count + 1
     while len(unsettled):
-        chords, places = tree.query(points[unsettled], asked)
-        tier = np.cumsum(np.diff(np.minimum(chords, 3), prepend=-1) > _TIE, axis=1)
-        found[unsettled] = np.take_along_axis(places, np.lexsort((places, tier))[:, :count], 1)
-        unsettled, asked = unsettled[tier[:, count - 1] == tier[:, -1]], asked * 2
+        left = []
+        for some in in_portions(unsettled, asked):
+            chords, places = tree.query(points[asking[some]], asked)
+            tier = np.cumsum(np.diff(np.minimum(chords, 3), prepend=-1) > _TIE, axis=1)
+            found[some] = np.take_along_axis(places, np.lexsort((places, tier))[:, :count], 1)
+            left.append(some[tier[:, count - 1] == tier[:, -1]])
+        unsettled, asked = np.concatenate(left), asked * 2
+    found = kept[found[asker]]
     return found, arcs(points[:, None], among[found])
 
 

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +26,7 @@ from gridlink.grids.files.missing import (
 )
 from gridlink.grids.mapped import depend_on
 from gridlink.grids.marks import as_numbers
+from gridlink.util.file_versions import Version, file_version
 from gridlink.util.wording import suggestion
 
 MAX_CELLS = 50_000_000
@@ -226,6 +227,13 @@ def _reading(path: Path) -> Iterator[None]:
         ) from error
 
 
+@lru_cache(64)
+def _check_heaps(path: Path, _version: Version) -> None:
+    """It reads megabytes, and a map is opened several times for each tile of a plan."""
+    with path.open("rb") as stream:
+        hdf5.check_heaps(stream, os.fstat(stream.fileno()).st_size)
+
+
 def _check_format(path: Path) -> classic.Image | None:
     """Returns what to open in place of the file, if the library would misread that."""
     try:
@@ -240,7 +248,7 @@ def _check_format(path: Path) -> classic.Image | None:
                     return classic.check(stream, magic[3], length)
             if hdf5.is_hdf5(stream):
                 with _reading(path):
-                    hdf5.check_heaps(stream, length)
+                    _check_heaps(path, file_version(path))
                 return None
     except OSError as error:
         raise ConfigError(f"{path}: cannot be read: {error.strerror}.") from error
