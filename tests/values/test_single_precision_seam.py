@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from gridlink import Grid
-from gridlink.cluster.neighbours import Neighbours
 from gridlink.config.spec import ComponentSpec, FieldSpec
 from gridlink.plan.footprint import diameters, footprint
+from gridlink.plan.neighbours import Neighbours
 from gridlink.plan.registration import register
 from tests.support.grids.gridfiles import quads
 from tests.support.grids.overlapping import octahedral

@@ -62,7 +62,9 @@ class Subscriptions:
         if view.run.history != history:
             self._served.clear()
         self.run_shards, self._everything = update.shards, update.everything
-        self._served.update(update.neighbourhoods)
+        told = {(each.coupling, each.shard): each for each in update.neighbourhoods}
+        self._served.update(told)
+        view.neighbourhoods = {} if update.everything else view.neighbourhoods | told
         for name in view.components if update.neighbourhoods else ():
             view.footprints.setdefault(name, {})
         if not (self._welcomed or self._everything):

@@ -19,8 +19,8 @@ from msgspec.structs import replace
 from gridlink.cluster import membership
 from gridlink.cluster.membership import Broker, Membership
 from gridlink.cluster.metadata import PUBLIC, ClusterMetadata, pack, public
-from gridlink.cluster.neighbours import Neighbours
 from gridlink.cluster.write_batcher import WriteBatcher
+from gridlink.plan.neighbours import Neighbours
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Timer
@@ -232,7 +232,7 @@ class Broadcaster:
 
     def _serve_neighbours(
         self, subscriber: _Subscriber, broker: Broker
-    ) -> list[tuple[str, str]] | None:
+    ) -> list[m.Neighbourhood] | None:
         """Make due, and give, the neighbourhoods that it lacks. None if it is to get all."""
         view, known = self._view, self._brokers.known
         much = max(membership.FEW, MUCH * len(view.placements))
@@ -254,7 +254,8 @@ class Broadcaster:
                 subscriber.due |= dict.fromkeys(f"footprint/{component}/{each}" for each in told)
                 self._follow(subscriber, shards if shard in subscriber.near else ())
             subscriber.served.add(wish)
-            fresh.append(wish)
+            senders, readers = neighbours.senders(shard), neighbours.readers(shard)
+            fresh.append(m.Neighbourhood(key, shard, senders, readers))
         return fresh
 
 

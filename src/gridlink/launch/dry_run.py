@@ -13,9 +13,10 @@ from gridlink.config.spec import SCALARS, ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.grid import Grid
 from gridlink.plan import planner
-from gridlink.plan.footprint import diameters, footprint, may_need
+from gridlink.plan.footprint import diameters, footprint
 from gridlink.plan.loss_search import refuse_losses
 from gridlink.plan.losses.question import may_lose
+from gridlink.plan.neighbours import Neighbours
 from gridlink.plan.registration import Registration, grid_label, register
 from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
@@ -94,13 +95,10 @@ def _schedules(coupling: Coupling, components: Mapping[str, _Component]) -> Iter
     sizes = diameters(coupling, producer.footprints, consumer.footprints)
     everyone = {rank: each for ranks in consumer.shards.values() for rank, each in ranks.items()}
     everyone = dict(surroundings.with_cells(coupling, everyone, []))
+    neighbours = Neighbours(coupling, {n: each.footprints for n, each in components.items()})
     for shard, ranks in consumer.shards.items():
         targets = {rank: everyone[rank] for rank in ranks}
-        near = {
-            name: theirs
-            for name, theirs in producer.footprints.items()
-            if may_need(coupling, theirs, consumer.footprints[shard])
-        }
+        near = {name: producer.footprints[name] for name in neighbours.senders(shard)}
         source_cells = {
             name: planner.answer(coupling, query, producer.shards[name])
             for name, query in planner.query(coupling, targets, near).items()

@@ -98,10 +98,10 @@ def _needed(
         from gridlink.regrid import mapfile
 
         linked = mapfile.needed(read.weights, cells)
-        has_slopes = mapfile.needs_negatives(read.weights)
-        if has_slopes and not mapfile.is_by_scrip(read.weights):
+        needs_negatives = mapfile.needs_negatives(read.weights)
+        if needs_negatives and mapfile.has_slopes(read.weights):
             return _put_to(patches, Query())  # Any invalid source stops a read at every rank.
-        by_geometry = read.fills_nearest or read.conserves or has_slopes
+        by_geometry = read.fills_nearest or read.conserves or needs_negatives
         by_geometry |= read.merge_begins is not UNSET and mapfile.interpolates(read.weights)
         if not (by_geometry or mapfile.misstates_overlaps(read.weights)):
             return _put_to(patches, Query(cells=linked))

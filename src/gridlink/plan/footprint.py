@@ -1,6 +1,6 @@
 """A summary of one component's ranks in one shard, small enough for a broker to hold all."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 from msgspec import Struct
@@ -11,9 +11,9 @@ from gridlink.config.spec import ComponentSpec
 from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
 from gridlink.plan.codec import inflate
-from gridlink.plan.losses.question import may_lose
 from gridlink.plan.pieces import piece_size
 from gridlink.plan.registration import LocalCells, Registration, Tally, grid_label, squeeze
+from gridlink.plan.whereabouts import Whereabouts, whereabouts
 
 COARSE = 45
 """The rows of a footprint's cover: bins of 4°."""
@@ -32,10 +32,15 @@ class Patch(Struct, frozen=True, array_like=True, omit_defaults=True):
     with_retired: "Patch | None" = None
 
 
-class Footprint(Struct, frozen=True):
+class Footprint(Struct, frozen=True, omit_defaults=True):
     grids: dict[str, Patch]
     piece_bytes: dict[str, int]
     """For each output, one step of all these ranks with every cell valid."""
+    whereabouts: Whereabouts | None = None
+    """Found once, when the run first learns of the shard. An earlier release found none."""
+
+    def has_cells_of(self, other: "Footprint") -> bool:
+        return (self.grids, self.piece_bytes) == (other.grids, other.piece_bytes)
 
     def diameter(self, grid: str) -> float:
         return self.grids[grid].diameter if grid in self.grids else 0
@@ -46,19 +51,26 @@ def expand(cover: bytes, rows: int = COARSE) -> Bools:
     return np.unpackbits(bits, count=2 * rows * rows).view(bool).reshape(rows, 2 * rows)
 
 
-def footprint(spec: ComponentSpec, ranks: Mapping[int, Registration]) -> Footprint:
+def footprint(
+    spec: ComponentSpec, ranks: Mapping[int, Registration], inputs: Iterable[Coupling] | None = None
+) -> Footprint:
+    """With the component's `inputs`, it has whereabouts."""
     registrations = [ranks[rank] for rank in sorted(ranks)]
     names = registrations[0].grids if registrations else ()
+    patches = {name: _patch(registrations, name) for name in names}
+    grids = {name: cells for name, (_, cells) in patches.items()}
     return Footprint(
-        {name: _patch(registrations, name) for name in names},
+        {name: patch for name, (patch, _) in patches.items()},
         {
             name: sum(piece_size(output, each) for each in registrations)
             for name, output in spec.outputs.items()
         },
+        None if inputs is None or not grids else whereabouts(0 in ranks, grids, inputs),
     )
 
 
-def _patch(ranks: list[Registration], grid: str) -> Patch:
+def _patch(ranks: list[Registration], grid: str) -> tuple[Patch, list[Cells]]:
+    """Also gives the ranks' cells, and then any retired ones."""
     shares = [each.grids[grid] for each in ranks]
     digests = sorted({share.digest for share in shares})
     cells = Cells.versions([share.cells for share in shares if share.digest == digests[0]])[0]
@@ -72,7 +84,7 @@ def _patch(ranks: list[Registration], grid: str) -> Patch:
     )
     retired = [each.retired[grid] for each in ranks if each.retired and grid in each.retired]
     if not retired or len(digests) > 1:
-        return patch
+        return patch, [cells]
     more = Cells.merge(retired)
     wider = replace(
         patch,
@@ -80,7 +92,7 @@ def _patch(ranks: list[Registration], grid: str) -> Patch:
         diameter=max(patch.diameter, more.diameter()),
         owned=patch.owned + Tally.of(more.index),
     )
-    return replace(patch, with_retired=wider)
+    return replace(patch, with_retired=wider), [cells, more]
 
 
 def is_sound(spec: ComponentSpec, footprints: Sequence[Footprint]) -> bool:
@@ -170,17 +182,6 @@ def no_owner(cell: int, grid: str) -> str:
     )
 
 
-def may_need(coupling: Coupling, producer: Footprint, consumer: Footprint) -> bool:
-    """May these consumer ranks need a cell of these producer ranks? Never wrongly False."""
-    read = coupling.input
-    if not producer.grids or not consumer.grids:
-        return False
-    if reaches_anywhere(coupling):
-        return True
-    source, target = producer.grids[coupling.output.grid], consumer.grids[read.grid]
-    return bool(_bits((source.with_retired or source).cover) & _bits(target.cover))
-
-
 def diameters(
     coupling: Coupling, producers: Mapping[str, Footprint], consumers: Mapping[str, Footprint]
 ) -> tuple[float, float]:
@@ -190,24 +191,3 @@ def diameters(
         return max(each.diameter(grid) for each in shards.values())
 
     return greatest(producers, coupling.output.grid), greatest(consumers, coupling.input.grid)
-
-
-def reaches_anywhere(coupling: Coupling) -> bool:
-    """Whether it takes all the producer's footprints to know how far the input reaches.
-
-    An input that `may_lose` looks under masked cells too, and may yet be given `strays`.
-    """
-    read = coupling.input
-    return bool(
-        read.weights
-        or read.budget
-        or read.strays == "nearest"
-        or read.fills_nearest
-        or may_lose(coupling)
-        or any(field.method != "conservative" for field in read.fields.values())
-    )
-
-
-def _bits(cover: bytes) -> int:
-    """Quicker than `expand`, since a broker may compare its own with every other shard's."""
-    return int.from_bytes(inflate(cover, COARSE * COARSE), "little")

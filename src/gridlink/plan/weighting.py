@@ -8,13 +8,14 @@ import numpy as np
 from msgspec import UNSET, structs
 
 from gridlink.config.coupling import Coupling
-from gridlink.config.spec import InputSpec
+from gridlink.config.spec import InputSpec, Method
 from gridlink.errors import ConfigError
 from gridlink.grids import edges
-from gridlink.grids.arrays import Floats, Ints, locate, sums
+from gridlink.grids.arrays import Bools, Floats, Ints, locate, sums
 from gridlink.grids.cells import Cells
 from gridlink.plan.field_groups import CONSERVING, FieldGroup
 from gridlink.plan.registration import LocalCells
+from gridlink.plan.shared_work import once
 from gridlink.regrid.alignment import closed
 from gridlink.regrid.nearest import closest
 from gridlink.regrid.overlaps import refuse_overlaps
@@ -85,12 +86,8 @@ def weighting(
         rows, areas_file, sloped = _by_map(read, field_group, source, target, excused)
     else:
         by_source_area = field_group.extensive or moves_strays or in_model_areas
-        rows = weights(method, source, target, copies=not by_source_area, rounding=rounding)
-        if field_group.extensive:
-            rows = with_whole_copies(rows, source, target)
-        if method in CONSERVING:
-            refuse_overlaps(source, rows.sources, f"{coupling.producer}'s grid")
-            rounded = whole_but_for_rounding(rows, source, target) if rounding else rounded
+        how = method, field_group.extensive, not by_source_area, rounding
+        rows, rounded = once(_by_geometry, source, target, coupling.producer, *how)
     if moves_strays:
         within = read.strays_within or np.inf
         if read.spread:
@@ -119,6 +116,25 @@ def weighting(
         if read.merge_begins is not UNSET:
             cover[bare] = -1 - degrees
     return Weighting(rows, cover, ratios, sloped)
+
+
+def _by_geometry(
+    source: Cells,
+    target: Cells,
+    producer: str,
+    method: Method,
+    extensive: bool,
+    copies: bool,
+    rounding: float,
+) -> tuple[Rows, Bools]:
+    """The rows, and for each whether it is whole but for rounding."""
+    rows, rounded = weights(method, source, target, copies, rounding), np.zeros(len(target), bool)
+    if extensive:
+        rows = with_whole_copies(rows, source, target)
+    if method in CONSERVING:
+        refuse_overlaps(source, rows.sources, f"{producer}'s grid")
+        rounded = whole_but_for_rounding(rows, source, target) if rounding else rounded
+    return rows, rounded
 
 
 def _by_map(

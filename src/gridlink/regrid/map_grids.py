@@ -64,20 +64,20 @@ def per_cell(file: File, name: str, cells: int, wanted: Ints | None = None) -> F
     return found.reshape(len(wanted), math.prod(shape[1:]))
 
 
-def _dims(file: File, side: Side) -> tuple[int, ...]:
+def dims_of(file: File, side: Side) -> tuple[int, ...]:
     dims = tuple(map(int, file.integers(side.dims).ravel()[::-1])) if side.dims in file else ()
     return (length,) if not dims and (length := file.length(side.size)) is not None else dims
 
 
 def size_of(file: File, side: Side) -> int:
     described = [name for name in (side.centres[0], side.corners[0], side.area) if name in file]
-    if not described and not _dims(file, side):
+    if not described and not dims_of(file, side):
         raise file.error(f"this map does not describe its {side.role} grid. {REMAKE}")
-    return math.prod(file.shape(described[0])[:1] if described else _dims(file, side))
+    return math.prod(file.shape(described[0])[:1] if described else dims_of(file, side))
 
 
 def check_grid(file: File, side: Side, cells: Cells) -> None:
-    size, dims, stated = math.prod(cells.shape), _dims(file, side), size_of(file, side)
+    size, dims, stated = math.prod(cells.shape), dims_of(file, side), size_of(file, side)
     if stated != size or (
         len(dims) == len(cells.shape) == 2 and min(dims) > 1 and dims != cells.shape
     ):

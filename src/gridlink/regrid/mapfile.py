@@ -23,6 +23,7 @@ from gridlink.regrid.map_grids import (
     areas_of,
     check_grid,
     coincide,
+    dims_of,
     has_places,
     lie_apart,
     lie_elsewhere,
@@ -64,6 +65,13 @@ def needed(path: str | os.PathLike[str], target: Cells) -> Ints:
         return distinct(_entries(file, target)[1])
 
 
+def source_shape(path: str | os.PathLike[str]) -> tuple[int, ...]:
+    """As the map states it, which may be flat."""
+    with open_file(path) as file:
+        dims, size = dims_of(file, side := side_of(file, "source")), size_of(file, side)
+        return dims if dims and math.prod(dims) == size else (size,)
+
+
 def read_rows(path: str | os.PathLike[str], source: Cells, target: Cells) -> Rows:
     """The rows of `target`'s cells, without the sources that are masked or not in `source`."""
     with open_file(path) as file:
@@ -95,6 +103,11 @@ def needs_negatives(path: str | os.PathLike[str]) -> bool:
         says_so = "second" in file.text(None, "ESMF_regrid_method").lower()
         least = _ROUNDING if says_so else _SLIVER * min(highest, 1)
         return lowest < -least and not _why_unconserving(file)
+
+
+def has_slopes(path: str | os.PathLike[str]) -> bool:
+    """Whether it is of second order, by weights that cannot be told from those of the first."""
+    return needs_negatives(path) and not is_by_scrip(path)
 
 
 def is_by_scrip(path: str | os.PathLike[str]) -> bool:

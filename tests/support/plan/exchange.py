@@ -11,9 +11,10 @@ from gridlink.config.spec import ComponentSpec, FieldSpec, InputSpec, OutputSpec
 from gridlink.grids.grid import Grid
 from gridlink.plan import planner
 from gridlink.plan.codec import decode, encode
-from gridlink.plan.footprint import diameters, footprint, is_sound, may_need
+from gridlink.plan.footprint import diameters, footprint, is_sound
 from gridlink.plan.integrals.columns import added
 from gridlink.plan.integrals.trailer import Integrator
+from gridlink.plan.neighbours import Neighbours
 from gridlink.plan.packing import Packer, Unpacker, rank_schedule
 from gridlink.plan.pieces import PieceWriter, fold
 from gridlink.plan.registration import register
@@ -56,7 +57,7 @@ def dealt(grid, ranks, seed=None):
 class Side:
     """One component's ranks, `per_shard` to a shard. `grid` may be a list with one for each."""
 
-    def __init__(self, spec, grid, cells, per_shard, halos=None):
+    def __init__(self, spec, grid, cells, per_shard, halos=None, inputs=()):
         self.cells = [np.arange(grid.size)] if cells is None else cells
         grids = grid if isinstance(grid, list) else [grid] * len(self.cells)
         halos = halos or [None] * len(self.cells)
@@ -69,7 +70,7 @@ class Side:
         self.shards = {}
         for rank, registration in self.ranks.items():
             self.shards.setdefault(f"s{rank // per_shard}", {})[rank] = registration
-        self.footprints = {k: carried(footprint(spec, v)) for k, v in self.shards.items()}
+        self.footprints = {k: carried(footprint(spec, v, inputs)) for k, v in self.shards.items()}
         self.sound = is_sound(spec, list(self.footprints.values()))
 
 
@@ -91,8 +92,10 @@ class Exchange:
         producer = ComponentSpec(ranks=1, outputs={"out": coupling.output})
         consumer = ComponentSpec(ranks=1, inputs={"in": coupling.input})
         self.a = Side(producer, source, sources, shards[0], halos)
-        self.b = Side(consumer, target, targets, shards[1])
+        self.b = Side(consumer, target, targets, shards[1], inputs=[coupling])
         assert self.a.sound and self.b.sound
+        sides = {coupling.producer: self.a.footprints, coupling.consumer: self.b.footprints}
+        self.neighbours = Neighbours(coupling, sides)
         self.tiles = self.most_sources = 0
         self.workers = {}
         """The schedule of each."""
@@ -115,11 +118,8 @@ class Exchange:
 
     def _plan(self, shard):
         coupling, targets = self.coupling, self.b.shards[shard]
-        near = {
-            name: theirs
-            for name, theirs in self.a.footprints.items()
-            if may_need(coupling, theirs, self.b.footprints[shard])
-        }
+        names = self.a.footprints if self.everything else self.neighbours.senders(shard)
+        near = {name: self.a.footprints[name] for name in names}
         ranks = sum(len(self.a.shards[name]) for name in near)
         others = [f"{name}'" for name in self.a.shards]  # Both sides count their shards from 0.
         eligible = offload.eligible(shard, self.b.shards, others)

@@ -92,6 +92,7 @@ class PlanJob:
         self._schedule: Body | None = None
         self._sent: ShardEndpoint | None = None
         self._producers = producers = epoch.view.producers_for(coupling, request.reader)
+        self._whereabouts = epoch.view.footprints[coupling.consumer][request.reader].whereabouts
         self._diameters = epoch.view.diameters(coupling)
         if cells := request.assignment:
             self._coupling = bundled = tiles.bundled(coupling)
@@ -193,6 +194,9 @@ class PlanJob:
     def _queries(self) -> dict[str, Body]:
         tile, in_seam = self._tiles[len(self._planned)], bool(self._request.seam)
         queries = planner.query(self._coupling, tile, self._producers, in_seam)
+        for query in [*queries.values()][:1]:
+            if self._whereabouts and query.cells is not None:
+                self._whereabouts.refuse_other_links(self._coupling, query.cells)
         return {shard: Body.of(codec.encode(query)) for shard, query in queries.items()}
 
     def _scatter(self, queries: dict[str, Body]) -> None:
@@ -201,20 +205,22 @@ class PlanJob:
 
     def _build(self, answers: dict[str, Buffer]) -> None:
         tile, cores = self._tiles[len(self._planned)], self._epoch.context.cores
+        shared_work = self._registry.shared_work(self._coupling)
 
         def build() -> ShardSchedule:
             source_cells = {
                 s: codec.decode(answer, planner.SourceCells) for s, answer in answers.items()
             }
-            return planner.build(
-                self._coupling,
-                tile,
-                source_cells,
-                cores,
-                self._excused,
-                self._fellows,
-                self._diameters,
-            )
+            with shared_work:
+                return planner.build(
+                    self._coupling,
+                    tile,
+                    source_cells,
+                    cores,
+                    self._excused,
+                    self._fellows,
+                    self._diameters,
+                )
 
         self._work(build, self._tile_built)
 

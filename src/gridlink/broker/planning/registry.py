@@ -2,8 +2,11 @@
 
 import logging
 from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from gridlink.broker.epoch import Handlers, ShardEpoch
 from gridlink.broker.planning import halo_owners, latest_puts
@@ -21,6 +24,7 @@ from gridlink.plan.registration import SEAM, Registration
 from gridlink.plan.registration_set import pack_registrations, unpack_registrations
 from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
+from gridlink.plan.shared_work import SharedWork
 from gridlink.plan.vectors_and_totals import plan_name, stored_revisions
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -31,6 +35,8 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Ranks = dict[int, Registration]
+_SHARED_FOR = 30.0
+"""Seconds for which weights are kept for other inputs."""
 _OWNERS = "/owners"
 AROUND = "/around"
 """After a component's name, the topic of a question of `halo_owners`."""
@@ -46,6 +52,8 @@ class Registry:
         """By component and grid, or for a seam by component and coupling."""
         self._reached: dict[bytes, Body] = {}
         """By a schedule's digest. Each rank of an archiver asks every shard."""
+        self._shared_work: SharedWork | None = None
+        self._shared_expiry = epoch.timer(self._forget_shared_work)
         self.queries: dict[str, ScatterGather] = {}
         self.stored_plans = stored_revisions(self._state.schedules)
         """Those that the epoch began with."""
@@ -58,8 +66,11 @@ class Registry:
 
     def whole(self, component: str) -> bool:
         """Whether all its ranks in this shard have joined, with the cells that the run knows."""
-        known = self._view.footprints.get(component, {}).get(self._epoch.shard)
-        return known is not None and self._footprints.get(component) == known
+        known, own = self._known(component), self._footprints.get(component)
+        return bool(known and own and own.has_cells_of(known))
+
+    def _known(self, component: str) -> Footprint | None:
+        return self._view.footprints.get(component, {}).get(self._epoch.shard)
 
     def compute(
         self,
@@ -99,6 +110,21 @@ class Registry:
         self._epoch.compute(
             "plan", [], lambda _: job(), step, lambda e: failed(as_failure(e, component))
         )
+
+    def shared_work(self, coupling: Coupling) -> AbstractContextManager[None]:
+        """For a job's thread to plan within. An input with no like one keeps nothing."""
+
+        def ends(each: Coupling) -> tuple[str, ...]:
+            return each.producer, each.output.grid, each.consumer, each.input.grid
+
+        if [*map(ends, self._view.couplings.values())].count(ends(coupling)) < 2:
+            return nullcontext()
+        self._shared_work = self._shared_work or SharedWork()
+        self._shared_expiry.set(_SHARED_FOR)
+        return self._shared_work.in_use()
+
+    def _forget_shared_work(self) -> None:
+        self._shared_work = None
 
     def scatter(
         self,
@@ -155,7 +181,7 @@ class Registry:
                 self._measure(component)
 
         def failed(error: Exception) -> None:
-            known = self._view.footprints.get(component, {}).get(epoch.shard)
+            known = self._known(component)
             if isinstance(error, MemoryError):
                 log.error("no memory to check the cells of %s; trying again", component)
                 epoch.retry(again)
@@ -165,7 +191,14 @@ class Registry:
             else:
                 self._blame(component, as_failure(error, component))
 
-        job = partial(footprint, self._view.specs[component])
+        inputs = [each for each in self._view.couplings.values() if each.consumer == component]
+        spec, first = self._view.specs[component], self._known(component)
+
+        def job(ranks: Ranks) -> Footprint:
+            if first is None:
+                return footprint(spec, ranks, inputs)
+            return replace(footprint(spec, ranks), whereabouts=first.whereabouts)
+
         self._compute(component, job, partial(self._measured, component), failed)
 
     def _measured(self, component: str, found: Footprint) -> None:
