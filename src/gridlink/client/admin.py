@@ -22,7 +22,7 @@ from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
 from gridlink.grids.arrays import Bools
 from gridlink.grids.grid import Grid
 from gridlink.plan import codec
-from gridlink.plan.footprint import expand
+from gridlink.plan.footprint import expand, grid_size
 from gridlink.plan.grid_assembly import assembled
 from gridlink.plan.registration import Registration
 from gridlink.plan.registration_set import unpack_registrations
@@ -390,9 +390,9 @@ def _grid(folder: RunFolder, view: ClusterMetadata, component: str, name: str) -
 
     if not shards or shards.keys() - footprints.keys():
         raise Timeout(f"{component} has not joined.")
-    count = sum(each.grids[name].owned.count for each in footprints.values() if name in each.grids)
+    size = grid_size(footprints.values(), name)
     origin = codec.encode((view.run.generation, view.run.history, sorted(footprints.items())))
-    return assembled(folder.path, component, name, count, xxh3_128_digest(origin), fetch)
+    return assembled(folder.path, component, name, size, xxh3_128_digest(origin), fetch)
 
 
 def registrations(folder: RunFolder, view: ClusterMetadata, component: str) -> list[Registration]:

@@ -1,5 +1,6 @@
 """A summary of one component's ranks in one shard, small enough for a broker to hold all."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
@@ -180,6 +181,13 @@ def no_owner(cell: int, grid: str) -> str:
         f"cell {cell} of {grid_label(grid)} belongs to no rank. Give every unmasked cell to one "
         "rank, outside its halo, or mask it."
     )
+
+
+def grid_size(shards: Iterable[Footprint], grid: str) -> int:
+    """Without whereabouts, it counts only the unmasked cells."""
+    having = [each for each in shards if grid in each.grids]
+    shapes = [each.whereabouts.blocks[grid].shape for each in having if each.whereabouts]
+    return math.prod(shapes[0]) if shapes else sum(each.grids[grid].owned.count for each in having)
 
 
 def diameters(

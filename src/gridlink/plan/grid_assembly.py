@@ -32,9 +32,9 @@ Shards = Iterator[Sequence[Registration]]
 
 
 def assembled(
-    run: Path, component: str, name: str, count: int, origin: bytes, fetch: Callable[[], Shards]
+    run: Path, component: str, name: str, size: int, origin: bytes, fetch: Callable[[], Shards]
 ) -> Grid:
-    """The ranks own `count` unmasked cells. `origin` must differ whenever their cells may."""
+    """The grid has at least `size` cells. `origin` must differ whenever their cells may."""
     place = mapped.place_of(run, component, name)
 
     def in_memory() -> Grid:
@@ -47,7 +47,7 @@ def assembled(
             mapped.write_batches(place, origin, blank.shape, _batches(spill, blank))
 
     with suppress(OSError):  # The folder may be full, or another user's.
-        for _ in range(_TRIES * (count >= LARGE)):
+        for _ in range(_TRIES * (size >= LARGE)):
             if found := made_once(place, partial(mapped.open_copy, place, origin), make):
                 return Grid._of_mapped(found, in_memory)
     return in_memory()
