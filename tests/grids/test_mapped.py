@@ -10,12 +10,15 @@ import numpy as np
 import pytest
 
 from gridlink import Grid
+from gridlink.config.spec import ComponentSpec
 from gridlink.errors import ConfigError
 from gridlink.grids import files
 from gridlink.plan import codec
+from gridlink.plan.registration import register
 from tests.support.grids import shapes
 from tests.support.grids.gridfiles import axes, write
 from tests.support.grids.mapped import path  # noqa: F401
+from tests.support.plan.exchange import couple
 
 
 def content(grid, index=None):
@@ -111,3 +114,15 @@ def test_a_rectilinear_grid_and_a_refused_one_are_as_outside_a_run(path):  # noq
         assert Grid.from_file(path).is_rectilinear
         with pytest.raises(ConfigError, match="no variable"):
             Grid.from_file(path, mask="wet")
+
+
+def test_a_rank_fetches_only_its_own_blocks_and_one_rank_finds_the_repeats(path, monkeypatch):
+    shapes.save(whole := shapes.with_land(shapes.folded(190)), path)
+    index = np.r_[: whole.size : 9001, whole.size - 400 : whole.size]
+    true = whole.cells().repeats()[index]
+    assert true.any() and (Grid.from_file(path).repeats(index) == true).all()
+    monkeypatch.setattr(os, "pread", Mock(wraps=os.pread))
+    spec = ComponentSpec(ranks=2, inputs={"in": couple(budget=True).input})
+    share = register(spec, {"": Grid.from_file(path)}, {"": index}, {}).grids[""]
+    assert (share.repeats == true).all()
+    assert 0 < sum(call.args[1] for call in os.pread.call_args_list) < path.stat().st_size / 10

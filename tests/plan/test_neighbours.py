@@ -1,5 +1,6 @@
 """With models in blocks a shard has few partners, and they are all that its plan needs."""
 
+import netCDF4
 import numpy as np
 import pytest
 from msgspec import structs
@@ -9,8 +10,8 @@ from gridlink.config.spec import ReadField
 from gridlink.errors import ConfigError
 from gridlink.plan.neighbours import Neighbours
 from gridlink.regrid.export import write_map
-from tests.grids import shapes
-from tests.plan.exchange import Exchange, couple
+from tests.support.grids import shapes
+from tests.support.plan.exchange import Exchange, couple
 
 
 def blocks(grid, rows=4, columns=8):
@@ -65,8 +66,6 @@ def test_shards_of_a_small_region_are_told_apart(west, method):
 @pytest.fixture
 def far_map(tmp_path):
     """Each target takes the sources on the other side of the globe."""
-    import netCDF4
-
     grid = shapes.regular(32)
     write_map(path := tmp_path / "map.nc", "nearest", grid.cells(), grid.cells(), 1)
     with netCDF4.Dataset(path, "r+") as file:

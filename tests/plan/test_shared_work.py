@@ -7,8 +7,8 @@ import numpy as np
 from gridlink.config.spec import FieldSpec, ReadField
 from gridlink.plan import weighting
 from gridlink.plan.shared_work import SharedWork
-from tests.grids import shapes
-from tests.plan.exchange import Exchange, couple
+from tests.support.grids import shapes
+from tests.support.plan.exchange import Exchange, couple
 
 SOURCE, TARGET = shapes.rotated(12), shapes.regular(8)
 

@@ -12,7 +12,7 @@ from gridlink.grids.files.netcdf import File
 from gridlink.regrid import map_index, mapfile
 from gridlink.regrid.export import write_map
 from gridlink.regrid.map_indexing import ensure_index
-from tests.grids import shapes
+from tests.support.grids import shapes
 
 SOURCE, TARGET = shapes.with_land(shapes.regular(100)), shapes.regular(140, west=7)
 OWN = TARGET.cells(np.asarray(TARGET.index)[110:125, 30:70])
