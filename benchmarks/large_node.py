@@ -50,14 +50,42 @@ def write_grid(path: Path, options: argparse.Namespace, slant: float) -> list[An
     return [np.sort(c) for band in by_column for c in np.array_split(band, options.ranks // count)]
 
 
+def write_map(top: Path, name: str) -> None:
+    grids = [f"{each}.nc" for each in (_MODELS[name][0], name)]
+    words = [sys.executable, "-m", "gridlink", "weights", *grids, "-o", f"{name}.map.nc"]
+    subprocess.run([*words, "--cores", "4"], cwd=top, check=True, stdout=subprocess.DEVNULL)
+
+
 def run_file(options: argparse.Namespace) -> str:
     fields = [f"f{k}" for k in range(options.fields)]
-    return f'storage.recover = "together"\ntimeouts.lost = "{_PATIENCE}s"\n' + "".join(
-        f'[components.{name}]\nranks = {options.ranks}\ngrid = "{name}.nc"\n'
-        f"checkpoint_every = 1200\noutputs.state = {{ every = 1, fields = {fields} }}\n"
-        f'inputs.other = "{partner}.state"\n'
-        for name, (partner, _, _) in _MODELS.items()
-    )
+    text = f'storage.recover = "together"\ntimeouts.lost = "{_PATIENCE}s"\n'
+    for name, (partner, _, _) in _MODELS.items():
+        text += (
+            f'[components.{name}]\nranks = {options.ranks}\ngrid = "{name}.nc"\n'
+            f"checkpoint_every = 1200\noutputs.state = {{ every = 1, fields = {fields} }}\n"
+            f'[components.{name}.inputs.other]\nfrom = "{partner}.state"\n'
+        )
+        text += "budget = true\n" * options.budget + f'weights = "{name}.map.nc"\n' * options.maps
+    if options.archivers:
+        text += (
+            f"[components.archiver]\nranks = {options.archivers}\ncheckpoint_every = 1200\n"
+            '[components.archiver.inputs.sea]\nfrom = "ocean.state"\nfields = ["f0"]\n'
+            f"every = {options.steps + 1}\n"
+        )
+    return text
+
+
+def start_archiver(number: int) -> subprocess.Popen[bytes]:
+    words = [
+        sys.executable,
+        "-m",
+        "gridlink",
+        "archive",
+        "--component=archiver",
+        f"--rank={number}",
+    ]
+    environment = os.environ | {"GRIDLINK_BROKER": f"b{number % 2}"}
+    return subprocess.Popen(words, env=environment, stdout=subprocess.DEVNULL)
 
 
 def rank(options: Any, name: str, number: int, cells: Any, shared: Any) -> None:
@@ -104,18 +132,27 @@ def measure(options: argparse.Namespace, top: Path, cells: dict[str, list[Any]])
     ]
     for each in ranks:
         each.start()
+    archivers = [start_archiver(number) for number in range(options.archivers)]
     for _ in range(options.steps + 1):
         due.value = time.time() + 0.002 * options.ranks  # A barrier lets its ranks go one by one.
         barrier.wait()
         barrier.wait()
     started, spans = map(np.array, zip(*(results.get() for _ in ranks), strict=True))
+    while archivers and not (files := [*top.glob("run/archive/*.nc")]):
+        assert all(each.poll() is None for each in archivers)
+        time.sleep(0.1)
+    archiving = [each.pid for each in archivers]
     cards = [RunFolder(top / "run").card(broker) for _, broker, _ in _MODELS.values()]
     brokers, pids = [card.pid for card in cards if card], [each.pid or 0 for each in ranks]
-    node = sum(memory(pid, "smaps_rollup", "Pss") for pid in brokers + pids) / 2
-    peaks = [[memory(pid, "status", "VmHWM") for pid in some] for some in (brokers, pids)]
+    node = sum(memory(pid, "smaps_rollup", "Pss") for pid in brokers + pids + archiving) / 2
+    peaks = [
+        [memory(pid, "status", "VmHWM") for pid in some] for some in (brokers, pids, archiving)
+    ]
     barrier.wait()
     for each in ranks:
         each.join()
+    for archiver in archivers:
+        archiver.wait()
     began, ended = spans.max(axis=0).T
     exchanges = 1e3 * (ended - spans[:, :, 0].min(axis=0))[options.steps // 4 + 1 :]
     print(f"joins: {began[0] - started.max():.1f} s")
@@ -123,6 +160,9 @@ def measure(options: argparse.Namespace, top: Path, cells: dict[str, list[Any]])
     print(f"exchange, mean and worst: {exchanges.mean():.0f}, {exchanges.max():.0f} ms")
     print(f"a node's memory at the end: {node:.2f} GB; its broker's peak: {max(peaks[0]):.2f}")
     print(f"a rank's peak, median and largest: {np.median(peaks[1]):.3f}, {max(peaks[1]):.2f} GB")
+    if archivers:
+        print(f"first file after the last join: {files[0].stat().st_mtime - began[0]:.1f} s")
+        print(f"an archiver rank's largest peak: {max(peaks[2]):.2f} GB")
 
 
 def main() -> None:
@@ -132,14 +172,21 @@ def main() -> None:
     parser.add_argument("--whole", type=int, default=18_000_000, help="cells in each grid's file")
     parser.add_argument("--fields", type=int, default=20)
     parser.add_argument("--steps", type=int, default=40)
+    parser.add_argument("--budget", action="store_true", help="on both models' inputs")
+    parser.add_argument("--maps", action="store_true", help="both inputs go by map files")
+    parser.add_argument("--archivers", type=int, default=0, help="ranks, for one ocean field")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         top, command = Path(folder), [sys.executable, "-m", "gridlink"]
         os.environ.update(ONE_THREAD, GRIDLINK_RUN=f"{top}/run")
         cells = {name: write_grid(top / f"{name}.nc", options, m[2]) for name, m in _MODELS.items()}
+        for name in _MODELS if options.maps else ():
+            write_map(top, name)
         (top / "run.toml").write_text(run_file(options))
         up = [*command, "up", f"{top}/run.toml", "--brokers=2", "--simulate-machines"]
+        began = time.monotonic()
         subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
+        print(f"starting the brokers: {time.monotonic() - began:.1f} s")
         try:
             measure(options, top, cells)
         finally:

@@ -78,7 +78,10 @@ OTHERS = {
     "disk --steps 20 --checkpoint 5": ("checkpoint ms",),
     "failover --fault killed --fraction 0.1 --step-seconds 0.2 --gap 40": ("then its partner",),
     "idle --seconds 0.1": ("coordinator +broker", "etcd", "taskset"),
-    "large_node --ranks 2 --cells 2000 --whole 220000 --steps 2": ("a rank's peak",),
+    "large_node --ranks 2 --cells 2000 --whole 220000 --steps 2 --budget --maps --archivers 2": (
+        "a rank's peak",
+        "an archiver rank's largest peak",
+    ),
     f"methods {TINY}": ("spread / strays",),
     "oasis --ranks 1 --steps 12 --repeats 1": ("one group: Gridlink", "mpirun", "mpif90"),
     f"rewind --between 3 {SMALL_DEMO}": ("Exchange after",),

@@ -116,7 +116,7 @@ def test_a_rectilinear_grid_and_a_refused_one_are_as_outside_a_run(path):  # noq
             Grid.from_file(path, mask="wet")
 
 
-def test_a_rank_fetches_only_its_own_blocks_and_one_rank_finds_the_repeats(path, monkeypatch):
+def test_a_rank_with_a_budget_fetches_only_its_own_blocks(path, monkeypatch):  # noqa: F811
     shapes.save(whole := shapes.with_land(shapes.folded(190)), path)
     index = np.r_[: whole.size : 9001, whole.size - 400 : whole.size]
     true = whole.cells().repeats()[index]

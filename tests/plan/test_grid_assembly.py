@@ -120,7 +120,7 @@ def test_the_memory_that_it_takes_does_not_grow_with_the_grid(tmp_path):
         def share(number):
             index = np.arange(40_000) + 40_000 * number
             row, column = (each[:, None] for each in np.divmod(index, 1000))
-            corners = 0.1 * (column + [0, 1, 1, 0]), 0.1 * (row + [0, 0, 1, 1])
+            corners = 0.1 * np.add(column, [0, 1, 1, 0]), 0.1 * np.add(row, [0, 0, 1, 1])
             grid = Grid.polygons(*corners, cells=index, shape=40_000 * shards, parallels=False)
             return [register(SPEC, {"": grid}, {"": index}, {})]
 
