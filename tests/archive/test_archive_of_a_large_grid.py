@@ -11,7 +11,7 @@ from tests.support.grids import shapes
 RUN = """
 run.start = 2030-01-01
 components.ocean.ranks = 1
-components.ocean.outputs.surface = { every = "1d", fields = ["x"] }
+components.ocean.outputs.surface = { every = "1d", fields = ["v"] }
 components.archiver.ranks = 3
 components.archiver.inputs.sea = "ocean.surface"
 """
@@ -21,15 +21,15 @@ def test_its_coordinates_areas_and_values_are_whole(start_run):
     grid, run = shapes.with_land(shapes.folded(364)), start_run(RUN)
     ranks = [start_archiver(run, rank=rank) for rank in range(3)]
     with run.join("ocean", grid=grid) as ocean:
-        ocean.put("surface", 0, {"x": np.asarray(grid.index, float)})
+        ocean.put("surface", 0, {"v": np.asarray(grid.index, float)})
     results(ranks)
     cells = grid.cells()
     counts = cells.mask & ~cells.repeats()
     assert cells.repeats().any() and any((run.dir / "grids").glob("*.repeats"))
     with netCDF4.Dataset(run.dir / "archive/sea_2030-01-01.nc") as file:
-        assert file["x"].chunking()[1] < grid.shape[0]
-        assert (np.flatnonzero(~file["x"][:].mask) == cells.index[counts]).all()
-        np.testing.assert_allclose(file["x"][:].compressed(), cells.index[counts], 1e-9)
+        assert file["v"].chunking()[1] < grid.shape[0]
+        assert (np.flatnonzero(~file["v"][:].mask) == cells.index[counts]).all()
+        np.testing.assert_allclose(file["v"][:].compressed(), cells.index[counts], 1e-9)
         assert (file["lat"][:].ravel() == cells.centres()[1]).all()
         assert (np.sort(file["lat_bnds"][:].reshape(-1, 4)) == np.sort(cells.lat)).all()
         area = cells.area() * ~cells.repeats() * 6_371_000.0**2
