@@ -30,6 +30,7 @@ So a rank grows by about 1 byte for each cell of the whole grid. The roofline is
 
 ## What is left
 
+Ranks now fetch smaller blocks, and no longer map them: see [no rank holds the grid](no-rank-holds-the-grid.md).
+
 - The one rank that reads the file still holds the whole grid, for some seconds of the first job. Where machines share no folder, one on each does.
-- A rank whose cells lie all over the file touches all of the copy. A node's ranks share those pages.
 - It was not tried on a parallel file system.

@@ -11,17 +11,16 @@ from functools import cached_property
 import numpy as np
 
 from gridlink.config.coupling import Coupling
-from gridlink.grids import boxes, cover
+from gridlink.grids import boxes, cover, polygons
 from gridlink.grids.arrays import Bools, Floats
 from gridlink.plan.footprint import COARSE, Footprint, expand
 from gridlink.plan.losses.question import may_lose
 from gridlink.plan.repeats import closes_seam
-from gridlink.plan.rivers import catchment
 from gridlink.plan.whereabouts import BLOCKS, Blocks
 from gridlink.regrid.weights import reach
 
-_BINS = COARSE, 2 * COARSE
-_ROUNDING = 10 * cover.SLACK
+_BINS, _BIN = (COARSE, 2 * COARSE), 180 / COARSE
+_ROUNDING = 2 * cover.SLACK
 """Degrees by which boxes may lie apart, and still count as meeting."""
 
 
@@ -39,6 +38,11 @@ class Neighbours:
         self._links = self._find_links()
         anywhere = map(self._reaches_anywhere, self._consumers.names)
         self._anywhere = np.fromiter(anywhere, bool) & self._consumers.has_ranks
+
+    def is_for(self, coupling: Coupling, footprints: Mapping[str, Mapping[str, Footprint]]) -> bool:
+        """Whether it would be made the same again from these."""
+        sides = (self._producers, coupling.producer), (self._consumers, coupling.consumer)
+        return coupling == self._coupling and all(s.footprints == footprints[n] for s, n in sides)
 
     def senders(self, shard: str) -> list[str]:
         """The producer shards of which this consumer shard may need a cell, in order of name."""
@@ -136,12 +140,16 @@ class Neighbours:
     @cached_property
     def _surroundings(self) -> Floats | None:
         """For each bin, a box round all the sources that its targets may need, if that is wider."""
-        row, column = np.indices(_BINS).reshape(2, -1) * (180 / COARSE)
-        found = np.stack([column, column, row - 90, row - 90], 1) + np.tile([0, 180 / COARSE], 2)
+        row, column = np.indices(_BINS).reshape(2, -1) * _BIN
+        found = np.stack([column, column, row - 90, row - 90], 1) + np.tile([0, _BIN], 2)
         sources = self._producers.covered()
         if not (self._coupling.input.fills_nearest and sources.any()):
             return cover.widen(found, self._reach) if self._reach else None
-        nearest = catchment.distances(np.ones(_BINS, bool), sources) + catchment.across(COARSE)
+        middles = polygons.vectors(column + _BIN / 2, row - 90 + _BIN / 2)
+        bare, cosines = self._consumers.covered() & ~sources, np.ones(len(found))
+        cosines[bare] = np.inner(middles[bare], middles[sources]).max(axis=1)
+        # A target and its nearest source may each lie in a corner of a bin, or a cell beyond it.
+        nearest = np.degrees(np.arccos(cosines.clip(-1, 1))) + np.sqrt(2) * _BIN
         nearest += self._producers.diameter + self._consumers.diameter
         degrees = np.ceil(nearest.clip(self._reach, 180))
         for each in np.unique(degrees).tolist():
@@ -178,7 +186,7 @@ class _Side:
     """One component's shards, in order of name, on one grid. Retired cells count."""
 
     def __init__(self, footprints: Mapping[str, Footprint], grid: str) -> None:
-        self.footprints, self.names = footprints, sorted(footprints)
+        self.footprints, self.names = dict(footprints), sorted(footprints)
         self.places = {name: place for place, name in enumerate(self.names)}
         self.sizes = {name: each.diameter(grid) for name, each in footprints.items()}
         self.coarsest = max(self.names, key=self.sizes.__getitem__, default="")
@@ -202,8 +210,8 @@ class _Side:
         return expand(patch.cover) if patch else np.zeros(_BINS, bool)
 
     def covered(self) -> Bools:
-        """The bins that any shard has."""
-        return self._by_bin.used().reshape(_BINS)
+        """For each bin, whether any shard has it."""
+        return self._by_bin.used()
 
     def under(self, bins: Bools) -> Bools:
         return self._by_bin.having(bins)

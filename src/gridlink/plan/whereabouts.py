@@ -31,14 +31,17 @@ class Blocks(Struct, frozen=True, array_like=True):
     bits: bytes
 
     @classmethod
-    def of(cls, shape: Sequence[int], index: Ints) -> "Blocks":
+    def of(cls, shape: Sequence[int], indices: Iterable[Ints]) -> "Blocks":
         shape = tuple(shape) if len(shape) == 2 and min(shape) > 1 else (math.prod(shape),)
-        if len(shape) == 2:
-            row, column = np.divmod(index, shape[1])
-            blocks = row * _SIDE // shape[0] * _SIDE + column * _SIDE // shape[1]
-        else:
-            blocks = index * BLOCKS // shape[0]
-        return cls(shape, squeeze(np.bincount(blocks, minlength=BLOCKS)[:BLOCKS] > 0))
+        flags = np.zeros(BLOCKS, bool)
+        for index in indices:
+            if len(shape) == 2:
+                row, column = np.divmod(index, shape[1])
+                blocks = row * _SIDE // shape[0] * _SIDE + column * _SIDE // shape[1]
+            else:
+                blocks = index * BLOCKS // shape[0]
+            flags[blocks.clip(0, BLOCKS - 1)] = True
+        return cls(shape, squeeze(flags))
 
     def flags(self) -> Bools:
         bits = np.frombuffer(inflate(self.bits, BLOCKS // 8), np.uint8)
@@ -57,7 +60,7 @@ class Whereabouts(Struct, frozen=True, array_like=True):
     def refuse_other_links(self, coupling: Coupling, sources: Ints) -> None:
         """The producers of other cells would not keep their steps for this shard."""
         known = self.linked.get(coupling.key)
-        if known and (Blocks.of(known.shape, sources).flags() & ~known.flags()).any():
+        if known and (Blocks.of(known.shape, [sources]).flags() & ~known.flags()).any():
             raise ConfigError(
                 f"input {coupling.key}: {coupling.input.weights} has changed since the job began. "
                 "Stop the run, and start it again."
@@ -70,9 +73,8 @@ def whereabouts(
     """Each grid has the cells of the shard's ranks, and then any retired ones."""
     found = Whereabouts(has_rank_0, {}, {}, {})
     for name, parts in grids.items():
-        index = np.concatenate([cells.index[cells.mask] for cells in parts])
-        found.blocks[name] = Blocks.of(parts[0].shape, index)
-        if len(index):
+        found.blocks[name] = Blocks.of(parts[0].shape, (each.index[each.mask] for each in parts))
+        if any(each.mask.any() for each in parts):
             found.boxes[name] = _box([cells.boxes()[cells.mask] for cells in parts])
     for coupling in inputs:
         if path := coupling.input.weights:
@@ -93,7 +95,6 @@ def _box(parts: list[Floats]) -> Box:
 def _linked(path: str, cells: Cells) -> Blocks | None:
     from gridlink.regrid import mapfile
 
-    shape, sources = mapfile.source_shape(path), mapfile.needed(path, cells)
     if mapfile.has_slopes(path):  # Any invalid source stops a read at every rank.
         return None
-    return Blocks.of(shape, sources) if sources.max(initial=0) < math.prod(shape) else None
+    return Blocks.of(mapfile.source_shape(path), mapfile.needed_in_batches(path, cells))

@@ -7,7 +7,7 @@ import logging
 import math
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from functools import cache
 from typing import Any
 
@@ -52,6 +52,7 @@ _WHOLE = 1e-6
 _ABSURD = 1e100
 """Sums of weights this large could overflow, as could dividing by weights as small."""
 _CELLS_AT_ONCE = 1 << 21
+_ROWS_AT_ONCE = 1 << 13
 _SPELLINGS = {"fracartr": "fracarea", "nonenone": "none", "no norm": "none"}
 """OASIS's words for normalizations."""
 _FRACTIONS_UNKNOWN = "fracarea, with false fractions"
@@ -63,6 +64,15 @@ def needed(path: str | os.PathLike[str], target: Cells) -> Ints:
     with open_file(path) as file:
         check_grid(file, side_of(file, "target"), target)
         return distinct(_entries(file, target)[1])
+
+
+def needed_in_batches(path: str | os.PathLike[str], target: Cells) -> Iterator[Ints]:
+    """The same sources, with repeats. The file is open until the last batch."""
+    with open_file(path) as file:
+        check_grid(file, side_of(file, "target"), target)
+        index, sources = target.index[target.mask], size_of(file, side_of(file, "source"))
+        for _, row, column in _links_to(file, index, math.prod(target.shape), sources):
+            yield column[locate(index, row)[1]]
 
 
 def source_shape(path: str | os.PathLike[str]) -> tuple[int, ...]:
@@ -577,13 +587,18 @@ def links(file: File, **sizes: float) -> Iterator[tuple[NDArray[Any], ...]]:
 
 def _links_to(
     file: File, wanted: Ints, targets: int, sources: float = math.inf
-) -> Iterable[tuple[NDArray[Any], ...]]:
+) -> Iterator[tuple[NDArray[Any], ...]]:
     """As `links` with both sides, but those of other targets may be left out."""
-    index = index_of(file.path)
-    fits = index and index.header.targets == targets and index.header.sources <= sources
-    if index and fits and (own := index.links(wanted)):
-        return [own]
-    return links(file, target=targets, source=sources)
+    index, left = index_of(file.path), distinct(wanted)
+    if index and index.header.targets == targets and index.header.sources <= sources:
+        while len(left) and (own := index.links(left[:_ROWS_AT_ONCE])):
+            yield own
+            left = left[_ROWS_AT_ONCE:]
+        if not len(left):
+            return
+    for weight, row, column in links(file, target=targets, source=sources):
+        is_left = row >= left.min(initial=targets)
+        yield weight[is_left], row[is_left], column[is_left]
 
 
 def _weights(file: File) -> Iterator[tuple[slice, Floats]]:

@@ -1,0 +1,68 @@
+# A shard has few partners, whatever its inputs' options
+
+## The problem
+
+A producer shard keeps its steps until every shard that may need them has spoken. In 0.7.0, any method but `conservative`, and any `weights`, `fill` or `budget`, made that every shard.
+So every pair of machines connected, as on the dense run that failed on 1,000. On a small region, all shards shared the same few bins of 4°.
+
+A middling broker's connections, with one rank on each machine, in blocks:
+
+| Input | 0.7.0, on 64 and 144 machines | Now | The worst growth now, as a power of the machines |
+| --- | --- | --- | --- |
+| Plain | 18, 18 | Not measured again | |
+| `bilinear` | 70, 150 | 22, 19 | 0.11 |
+| `fill` | Like `bilinear` | 26, 26 | 0.17 |
+| `weights` | Like `bilinear` | 18, 18 | 0.28 |
+| `budget` | Like `bilinear` | 36, 37 | 0.13 |
+| Plain, on 6° × 3° | 36, 76 | 14, 18 | 0.31 |
+| **`conserve`** | 88, 168 | **Unchanged** | |
+
+Each is one run on a busy host. The growth is the worst of connections, segments in set-up, and segments in a step. It was 0.8–1.2, and the aim is 0.4.
+The small region first gave 0.42: boxes met across a gap of 0.01°, which is ten times what a cover allows for rounding.
+
+The roofline is the plain input's: a block's neighbours, its two holders and the seeds.
+
+## The design
+
+`plan/neighbours.py` gives a shard's `senders` and `readers`, each the exact converse of the other. If they disagreed, a producer would wait for ever, or free a step too early.
+
+| Option | Its reach |
+| --- | --- |
+| A method | Each bin is widened by the method's reach, for the largest cells of the two grids |
+| `fill = "nearest"` | Each bin is widened by its distance from the nearest bin with a source |
+| `budget` | Only the shard with rank 0 reads from all |
+| `weights` | The source grid's indices are cut into 64 × 64 blocks. A consumer's footprint has the blocks that its rows link to, and a producer's those that it has |
+| A small region | Shards that share a bin are parted by their bounding boxes |
+
+The largest cell and the nearest source are facts of a whole component, and a broker of a large run has only its neighbours' footprints. So the coordinator sends it the lists themselves.
+A broker that has all footprints runs the same code.
+
+The new facts are a footprint's *whereabouts*. They are found once, and a rank that joins again is not compared by them. An edit makes all footprints anew. Footprints that 0.7.0 stored have none, so such a run keeps the partners
+that its stored plans were made with, until its next edit.
+
+## Options that were not built
+
+| Option | Why not |
+| --- | --- |
+| Each consumer reports the shards that its finished plan uses | It would still ask every producer while it plans. And no step could be freed until all had planned, which is a new barrier in every failover and edit |
+| A map's reach in degrees, from its own coordinates | A map may have none, or centres that are not the model's. A reach that is too short would drop sources in silence. Indices are exact |
+| Each broker reads a table of the map's blocks from its own folder | A machine without the map would reach another answer than its partners |
+| Bins fitted to the domain | They need the domain before any footprint, so one more round at the start. A box does as well for blocks, and no worse than before for scattered cells |
+
+A map that is rewritten between the joins and the plan could link cells of a shard that is no partner. The planner compares its sources with the footprint's blocks, and refuses.
+
+## The miss: `conserve`
+
+It is as in 0.7.0: 54, 88 and 168 connections on 36, 64 and 144 machines, and 33, 56 and 153 segments in a step.
+
+Every reader needs the integrals of every piece before it can finish a frame, and they travel in each producer's bundle. So here the partners are real, and narrowing them would change values.
+The roofline is a tree: the sums are exact, so their order does not matter, and a fan of 32 needs two hops up and two down for 1,000 machines.
+But a tree's inner nodes hold state for each read, which a failover must rebuild, and their cursors must hold back every producer. That is a new part of the protocol, to be modelled first. It was not attempted.
+One cheaper step is known. A `budget` already gathers every piece's sums at one shard, and that shard could serve the totals to the readers. Then one broker has all partners, and the others one more.
+
+## What else reaches anywhere
+
+- An extensive field, unless its input has a `budget` or states `strays = "drop"`; and `strays = "nearest"`. Their search looks under masked cells.
+- A second-order map, and a map that states its source grid in another shape than the model, such as flat.
+- A fill, while saved puts have an earlier mask.
+- A mesh whose numbering is scattered has cells in every block. Its map then reaches all, though its partners may be few.

@@ -1,0 +1,23 @@
+# Work that plans repeated
+
+## Inputs between the same grids
+
+Ten inputs of one field each, from 259,200 polygons, took the brokers 9.5 s of processor time to the first frames. One input of ten fields took 1.5 s. An OASIS model has one input for each entry.
+
+A profile of one plan, in s: weights and the check for overlaps 0.39; tables 0.08; the router 0.04; inboxes 0.02; the answer and the codec 0.05. So weights are two thirds,
+and sharing them can at best bring ten inputs to 1 + 9 × 0.35, or about four times one.
+
+| Option | Verdict |
+| --- | --- |
+| Plan like inputs as one | Not built. They have their own periods, cursors and stored plans, and come and go with edits |
+| Keep whole schedules, by a key of the input's settings | Not built. It might reach 2.5. But a setting that is left out of the key gives a wrong answer, and every new setting would be such a risk |
+| **Keep the result of one pure function, by a hash of all its arguments** | Chosen. 6.6 s against 1.8, or 3.7 times where it was 6.3. The aim of 3 is missed |
+
+Only a shard with several inputs between the same grids keeps anything, for 30 s and up to 8 million entries. What remains is the tables, which each input needs of its own.
+
+## A row of centres on a pole
+
+`nearest` and `distance` settle a tie by asking the tree for ever more neighbours. With 3,600 sources on the pole, 3,600 targets each asked for 8,192: 2,696 MB and 7.2 s for 7,200 cells.
+
+Now a pole's sources enter the tree only as often as neighbours are wanted, and its targets ask once. A cell on the pole finds itself by a second tree, of centroids. Any other large tie is asked about in portions.
+That takes 92 MB and 1.7 s, as the same grid does off the pole. For 100 pairs of grids, the weights have 0.7.0's bits.
