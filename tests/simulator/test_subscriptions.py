@@ -49,6 +49,20 @@ def test_a_broker_knows_only_the_shards_around_its_own():
     assert max(sum(map(len, view.footprints.values())) for view in views) <= 8
 
 
+def test_a_budget_leaves_most_brokers_few_partners_through_a_failover():
+    def story(world):
+        after(world, AIR, "get", 3)
+        faults.destroy_broker(world, coordinator(world))
+        after(world, AIR, "get", 8)
+        faults.crash_broker(world, "b23", 0.5)
+
+    world = play(ring(budget=True), story)
+    views = [broker.node.view for broker in world.brokers.values() if broker.alive]
+    told = [each for view in views for each in view.neighbourhoods.values()]
+    assert len(told) > 18 and max(len(each.senders) for each in told) <= 6
+    assert max(len(each.readers) for each in told) <= 3
+
+
 def test_a_move_is_told_only_to_the_shard_s_neighbours_even_by_a_new_coordinator(updates):
     def story(world):
         after(world, AIR, "get", 3)
