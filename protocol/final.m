@@ -4,7 +4,7 @@
 
 type
   Flaw: enum {
-    none, checkpoint_at_once, detach_at_once, finished_at_once, own_puts_unsynced, one_disk_syncs,
+    none, checkpoint_at_once, detach_unsynced, finished_at_once, own_puts_unsynced, one_disk_syncs,
     counted_at_near, window_begun, sync_awaits_puts, answer_after_cut, checkpoint_unjudged };
 
 const
@@ -101,7 +101,7 @@ ruleset c: Model do alias r: rank[c]; own: shard[c]; source: shard[1 - c] do
   end;
 
   rule "a detach begins" !refused & r.call = PUTS & c = 1 & !r.detached
-  ==> begin await(c, DETACH, STEPS, FLAW = detach_at_once ? 0 : STEPS); end;
+  ==> begin await(c, DETACH, STEPS, FLAW = detach_unsynced ? 0 : STEPS); end;
 
   rule "a close begins" !refused & r.call = PUTS & r.time = STEPS
   ==> begin
