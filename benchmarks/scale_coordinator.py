@@ -111,7 +111,7 @@ class Broker:
         self._lives = dict.fromkeys(range(number // 2 * ranks, (number // 2 + 1) * ranks), 0)
         self._ready: set[tuple[str, int]] = set()
         self._components: dict[str, ComponentRecord] = {}
-        self._has_reported = False
+        self._has_reported, self._generation = False, 0
         self.serves = self.marked = self.heard = False
         self._unclaimed: set[int] = set()
         self.coordinator: Coordinator
@@ -163,13 +163,14 @@ class Broker:
 
     def checkpoint(self) -> None:
         rank, life = next(iter(self._lives.items()))
-        self.tell(m.CommitCheckpoint(0, self._component, rank, life, 1, self._lives), 0.05)
+        who = self._component, rank, life
+        self.tell(m.CommitCheckpoint(0, *who, 1, self._lives, self._generation), 0.05)
 
     def receive(self, messages: list[tuple[Any, Body | None]]) -> None:
         for message, body in messages:
             if isinstance(message, m.RegisterRankReply):
                 rank = message.ticket
-                self._lives[rank] = message.life
+                self._lives[rank], self._generation = message.life, message.generation
                 if message.granted:
                     self._unclaimed.discard(rank)
                 else:
@@ -180,6 +181,9 @@ class Broker:
             elif isinstance(message, m.CollectWaits):
                 ranks = [RankReport(self._component, *each, 0) for each in self._lives.items()]
                 self.tell(m.WaitReport(message.round, _HEALTH, ranks, []), 0.1)
+            elif isinstance(message, m.SyncPuts):
+                asked = message.shard, message.epoch, message.number
+                self.tell(m.PutsSynced(*asked, message.before), 0.01)
             elif isinstance(message, m.Update):
                 self._update(*_digest(message.records))
                 if body and body.digest not in _digests:

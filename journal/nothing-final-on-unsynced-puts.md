@@ -22,7 +22,8 @@ Only the chosen option was built.
 | **The coordinator holds the request** | One place serves all three calls. Ranks of one component share a round of messages, and a shard that has reached the time is not asked again |
 
 The price is that a close now needs the coordinator, and a reader's checkpoint may wait for one more sync. It waits for none if its producer has
-already taken a checkpoint at that time, since near counts that write.
+already taken a checkpoint at that time, since near counts that write. With 1,000 machines, `benchmarks.scale_coordinator` counts 2,000 messages for a
+checkpoint where 0.7.0 sent 1,000, and 0.31 s of the coordinator's time against 0.14 s. Those are single runs on a busy machine.
 
 ## What a sync covers
 

@@ -97,14 +97,14 @@ class Finality:
         for topic in list(self._rounds):
             self._ask(self._rounds[topic])
         if self._brokers.ticks % _NOTICE_TICKS == 0:
-            for wait in list(self._waits):
-                self._review(wait)
+            for wait, placement in self._awaited().items():
+                self._review(wait, placement)
 
     def reasons(self) -> dict[tuple[str, int], str]:
         """By component and rank, what it waits for."""
         return {
-            (wait.request.component, wait.request.rank): self._why(self._awaited(wait))
-            for wait in self._waits
+            (wait.request.component, wait.request.rank): self._why(placement)
+            for wait, placement in self._awaited().items()
         }
 
     def _advance(self, topic: _Topic) -> None:
@@ -163,19 +163,27 @@ class Finality:
             else:
                 wait.then()
 
-    def _awaited(self, wait: _Wait) -> Placement:
-        """One of the shards that it waits for: a lost one, or else one that is not served."""
-        shards = sorted({shard for topic in wait.topics for shard in self._rounds[topic].before})
-        placements = [self._view.placements[shard] for shard in shards]
-        return max(placements, key=lambda each: (bool(each.lost), not self._has_holders(each)))
+    def _awaited(self) -> dict[_Wait, Placement]:
+        """The worst of the shards that each waits for. Thousands of waits may share a round."""
+        placements = self._view.placements
+        worst = {
+            topic: max((placements[shard] for shard in pending.before), key=self._gravity)
+            for topic, pending in self._rounds.items()
+        }
+        return {
+            wait: max((worst[topic] for topic in wait.topics), key=self._gravity)
+            for wait in self._waits
+        }
+
+    def _gravity(self, placement: Placement) -> tuple[bool, bool, str]:
+        return bool(placement.lost), not self._has_holders(placement), placement.shard
 
     def _has_holders(self, placement: Placement) -> bool:
         return bool(placement.holders) and all(map(self._brokers.alive, placement.holders))
 
-    def _review(self, wait: _Wait) -> None:
+    def _review(self, wait: _Wait, placement: Placement) -> None:
         """Once a second. A rank gives up `lost` after the last notice."""
-        spec, placement = self._view.spec, self._awaited(wait)
-        why, is_served = self._why(placement), self._has_holders(placement)
+        spec, why, is_served = self._view.spec, self._why(placement), self._has_holders(placement)
         wait.unserved_ticks = 0 if is_served else wait.unserved_ticks + _NOTICE_TICKS
         failure = self._refusal(wait)
         if failure or wait.peer.closed:
