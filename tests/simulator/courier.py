@@ -8,13 +8,19 @@ from gridlink.wire.channel import Channel
 from gridlink.wire.courier.core import Courier, Lane
 
 _LATE = 2e-4
-"""Seconds by which every third bundle's last bytes, or news, are late."""
+"""Seconds by which every third bundle's last bytes, news or nudge is late."""
 
 
 class CourierThread:
     def __init__(self, broker):
         self.courier, self.ways, self._broker = Courier(), {}, broker
-        self._wakes = 0
+        self._wakes = self._nudges = 0
+        self.courier.nudge = partial(self._nudge, self.courier.nudge)
+
+    def _nudge(self, real):
+        real()
+        self._nudges += 1
+        self._broker.natively(0 if self._nudges % 3 else _LATE, self.step)
 
     def step(self):
         before = self.courier.counts

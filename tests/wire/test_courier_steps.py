@@ -1,6 +1,7 @@
 """The courier's steps, one at a time, between real segments, sockets and boards."""
 
 import socket
+from itertools import permutations
 from random import Random
 from select import POLLIN, poll
 from types import SimpleNamespace
@@ -13,11 +14,12 @@ from gridlink.regrid.sparse_operator import Arithmetic, Pick, SparseOperator
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.channel import Channel, Refused
-from gridlink.wire.courier.core import Courier, Lane, encode, withdraw
+from gridlink.wire.courier.core import Courier, Lane
 from gridlink.wire.courier.landings import Landings
-from gridlink.wire.courier.orders import FROM_PIECES, Outlet, order
+from gridlink.wire.courier.orders import FROM_PIECES, Order, Outlet, Recipe
+from gridlink.wire.courier.watches import ReadWatch
 from gridlink.wire.inbox import Board, Inbox, board_words
-from gridlink.wire.segment import RankSegment, Segment, rings
+from gridlink.wire.segment import ALARM, RETURNED, RankSegment, Segment, read_word, rings
 from gridlink.wire.shared_memory import SharedMemory
 from tests.fuzz.mutations import INTEGERS
 
@@ -83,12 +85,14 @@ class Rank:
         self.held.memory.map()
 
 
-def ordered(ends, ranks, *programs, plan=FROM_PIECES):
+def ordered(ends, ranks, *programs, plan=FROM_PIECES, puts=range(TIME, TIME + 1), lag=0):
     ends.lane.allow_sending(True)
-    outlets, lane = tuple(rank.outlet.item for rank in ranks), ends.lane.item
-    return order(
-        ends.courier.item, ends.token, TIME, outlets, lane, encode(bundle()), plan, programs
-    )
+    recipe = Recipe(ends.lane.item, ("b0", 2, "b1", 300, "air.ocean"), lag, plan, programs)
+    return Order(ends.courier, ends.token, puts, tuple(r.outlet.item for r in ranks), recipe)
+
+
+def is_sent(given):
+    return not given.withdraw()
 
 
 def test_a_bundle_goes_when_the_last_rank_has_committed_that_very_put(ends):
@@ -100,8 +104,35 @@ def test_a_bundle_goes_when_the_last_rank_has_committed_that_very_put(ends):
     ranks[1].put(TIME, block(60), output="out2")
     assert not ends.news() and not is_readable(ends.outer)
     ranks[1].put(TIME, block(70))
-    assert not ends.news() and withdraw(given)
+    assert not ends.news() and is_sent(given)
     assert ends.outer.recv(9999) == frame(bundle(), _apply.combine(program, [block(0), block(70)]))
+
+
+@pytest.mark.parametrize("read", [0, 127, 255, (1 << 16) - 1, (1 << 32) - 1])
+def test_an_order_stands_for_its_range_of_puts_and_for_no_other(ends, read):
+    """Each read's time is one byte, or more, longer than the last."""
+    rank, program, first = Rank(ends.courier), backwards(10), read - (lag := min(read, 5))
+    given = ordered(ends, [rank], program, puts=range(first, first + 4, 2), lag=lag)
+    for step in range(6):
+        rank.put(first + step, block(step))
+
+    def frames(*steps):
+        made = {step: _apply.combine(program, [block(step)]) for step in steps}
+        return b"".join(frame(bundle(time=read + step), made[step]) for step in steps)
+
+    assert not ends.news() and ends.outer.recv(9999) == frames(0, 2)
+    assert not given.extend(range(first + 6, first + 8, 2))
+    assert given.extend(range(first + 4, first + 8, 2)) and ends.courier.step()
+    assert ends.outer.recv(9999) == frames(4) and [*given.withdraw()] == [first + 6]
+
+
+def test_an_order_ends_at_a_put_that_came_by_the_log(ends):
+    rank = Rank(ends.courier)
+    given = ordered(ends, [rank], backwards(10), puts=range(TIME, TIME + 3))
+    rank.put(TIME, block(0))
+    rank.put(TIME + 2, block(2))
+    assert ends.news() == ["due"] and ends.courier.counts.sent == 1
+    assert given.withdraw() == range(TIME + 1, TIME + 3)
 
 
 def test_each_field_group_is_made_from_its_own_block_of_the_rows(ends):
@@ -112,7 +143,7 @@ def test_each_field_group_is_made_from_its_own_block_of_the_rows(ends):
     )
     given = ordered(ends, [rank, rank], *programs, plan=7)
     rank.put(TIME, block(0), rows)
-    assert not ends.news() and withdraw(given)
+    assert not ends.news() and is_sent(given)
     made = [_apply.combine(each, [own]) for each, own in zip(programs, rows, strict=True)]
     assert ends.outer.recv(9999) == frame(bundle(), blocks.join(made))
 
@@ -132,7 +163,7 @@ def test_a_bundle_that_it_cannot_make_is_left_to_python(ends, why):
     ends.lane.allow_sending(why != "lane in use")
     ranks[1].put(TIME, block(0))
     assert ends.news() == ["due"]
-    assert not withdraw(given) and not is_readable(ends.outer)
+    assert not is_sent(given) and not is_readable(ends.outer)
 
 
 def two_large_bundles(ends):
@@ -140,7 +171,7 @@ def two_large_bundles(ends):
     rank, program, piece = Rank(ends.courier), backwards(500_000), block(0, 500_000)
     given = [ordered(ends, [rank], program) for _ in range(2)]
     rank.put(TIME, piece)
-    assert not ends.news() and all(map(withdraw, given))
+    assert not ends.news() and all(map(is_sent, given))
     return 2 * frame(bundle(), _apply.combine(program, [piece]))
 
 
@@ -179,6 +210,48 @@ def test_only_a_rank_s_second_ring_or_another_message_wakes_python(ends):
     ends.outer.sendall(frame(ring) + frame(m.Ping()))
     assert ends.news() == ["read", "rung"]
     assert ends.inner.recv(999) == frame(m.Ping())
+
+
+@pytest.fixture
+def watched(ends):
+    """Three ranks, watched until all have noted 2, or one has noted 4. `get` says if it rings."""
+    ranks, word = [Rank(ends.courier) for _ in range(3)], read_word(["in"], "in")
+    watch = ReadWatch(
+        ends.courier, [r.held for r in ranks], word, lambda: ends.told.append("moved")
+    )
+    ends.lane.put_off(m.Committed(), int)
+    ends.lane.lend()
+    watch.arm(2, [4, 4, 4])
+
+    def get(rank, unread, returns=True):
+        words = ranks[rank].own.words
+        assert ranks[rank].own.note_read(word, unread)
+        if rings := unread >= words[word + ALARM]:
+            ends.outer.sendall(frame(m.Noted("in", unread - 1)))
+        if returns:
+            words[word + RETURNED] = unread
+        return rings
+
+    return SimpleNamespace(watch=watch, get=get)
+
+
+@pytest.mark.parametrize("ranks", permutations(range(3)))
+def test_a_watch_wakes_python_once_when_the_last_rank_has_read(ends, watched, ranks):
+    assert not any(watched.get(rank, 1) for rank in ranks)
+    rings = []
+    for rank in ranks:
+        assert not ends.news()
+        rings.append(watched.get(rank, 2, returns=rank != 1))
+    assert ends.news() == ["moved"] and rings[-1] and (rings[0] == (ranks[0] == 2))
+    assert watched.watch.spread() == (1, 2, 2)
+
+
+def test_a_watch_wakes_python_for_one_rank_that_has_used_up_its_slack(ends, watched):
+    assert not watched.get(0, 3) and watched.get(0, 4)
+    assert ends.news() == ["moved"] and watched.watch.spread() == (0, 0, 4)
+    assert watched.get(0, 5) and not ends.news()
+    watched.watch.arm(2, [5, 4, 4])
+    assert ends.news() == ["moved"]
 
 
 @pytest.fixture
@@ -267,7 +340,7 @@ def test_a_model_s_stray_writes_in_its_segment_cannot_crash_or_hang_it(ends):
         else:
             rank.own.memory.write(dice.randrange(slot, at + length), dice.randbytes(2))
         rank.outlet.known[0] = TIME
-        news, is_sent = ends.news(), withdraw(given)
-        assert news == ([] if is_sent else ["due"])
-        sent += is_sent and bool(ends.outer.recv(9999))
+        news, was_sent = ends.news(), is_sent(given)
+        assert news == ([] if was_sent else ["due"])
+        sent += was_sent and bool(ends.outer.recv(9999))
     assert 0 < sent < 2000

@@ -28,7 +28,7 @@ from gridlink.wire.segment import Segment, read_word
 _Report = tuple[list[int], list[int], list[bool]]
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Watch:
     """An attachment's words for one input. They stay readable once they are closed."""
 
@@ -59,7 +59,7 @@ class CursorReporter:
         self._heard: dict[int, int] = {}
         """For each rank, the last life that has said where it is."""
         self._is_synced = epoch.placement.durable
-        """Then every cursor comes by the log, and no alarm is needed."""
+        """Then every cursor comes by the log."""
         self._awaiting_receipt: set[int] = set()
         self.needs: dict[str, dict[int, list[int]]] = {}
         """For each producer shard that may expect cursors, the ranks' needs of it."""
@@ -70,6 +70,8 @@ class CursorReporter:
         self._endpoints: dict[str, tuple[Peer, int]] = {}
         self._reported: dict[str, _Report] = {}
         self._reports = 0
+        self.asking: set[str] = set()
+        """The shards that hold a put for these cursors, and have had no report since."""
         self.final = False
         """Whether what `unread` last gave will stand until a message or an alarm."""
         self.some_returning = False
@@ -134,6 +136,7 @@ class CursorReporter:
             watch.logged = unread
         else:
             self.watched[session.rank] = Watch(session, session.segment, unread)
+            session.segment.stop_alarm(self.word)
 
     def take_in(self, ranks: Iterable[int]) -> dict[int, int]:
         """Of those that have noted a read since the last look, the read that each needs next."""
@@ -151,12 +154,6 @@ class CursorReporter:
                     cursor.begin(noted - cursor.every, watch.life)
                     self._epoch.store.changes.touch(coupling.consumer, rank)
         return moved
-
-    def set_alarm(self, rank: int, unread: int) -> bool:
-        """The rank is to say when it has got so far. False if it has, since the last look."""
-        if self._is_synced or (watch := self.watched.get(rank)) is None:
-            return True
-        return watch.segment.set_alarm(self.word, max(unread, watch.noted + 1))
 
     def pass_receipts(self) -> None:
         """So that no read is offered again, should this machine be lost."""
@@ -330,7 +327,7 @@ class CursorReporter:
         self._reports += 1
         ranks: list[int] = []
         report: _Report = [], [], []
-        for shard, (peer, epoch) in self._endpoints.items():
+        for shard in self._endpoints:
             if (needing := list(self.needs[shard])) != ranks:  # On a dense schedule, all are alike.
                 ranks = needing
                 report = (
@@ -338,9 +335,23 @@ class CursorReporter:
                     [*map(kept.__getitem__, ranks)],
                     [*map(closed.__getitem__, ranks)],
                 )
-            if ranks and report != self._reported.get(shard):
-                self._reported[shard] = report
-                peer.send(m.Cursors(shard, epoch, *self._origin, self._reports, *report))
+            self._send(shard, report)
+
+    def report_least(self, unread: int) -> None:
+        """Report all the ranks as one. None has closed, and each has returned from the get before
+        this read."""
+        coupling, kept = self._coupling, unread - self._coupling.input.every
+        kept = coupling.needed_with(kept) if coupling.input.read_every else kept
+        self._reports += 1
+        report: _Report = [unread], [kept], [False]
+        for shard in self._endpoints:
+            self._send(shard, report)
+
+    def _send(self, shard: str, report: _Report) -> None:
+        if self.needs[shard] and report != self._reported.get(shard):
+            self._reported[shard], (peer, epoch) = report, self._endpoints[shard]
+            self.asking.discard(shard)
+            peer.send(m.Cursors(shard, epoch, *self._origin, self._reports, *report))
 
     def ask_low_watermark(self, shard: str, rank: int, ticket: int) -> None:
         if endpoint := self._endpoints.get(shard):

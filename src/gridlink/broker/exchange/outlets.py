@@ -1,15 +1,14 @@
 """Where the courier finds the puts of a shard's ranks. An outlet is one output of one rank."""
 
 from collections.abc import Mapping
-from functools import partial
 
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.exchange.closes import Closes, Rank
 from gridlink.broker.sessions import RankSession
 from gridlink.broker.state.rank_state import OutputState
 from gridlink.wire import messages as m
-from gridlink.wire.courier.core import Action, Item
-from gridlink.wire.courier.orders import Outlet, order
+from gridlink.wire.courier.core import DUE, Action, Item
+from gridlink.wire.courier.orders import Outlet
 from gridlink.wire.segment import Segment
 
 Name = tuple[str, int, str]
@@ -24,15 +23,22 @@ class Outlets:
         attached: Mapping[Rank, tuple[RankSession, Segment]],
         take_commits: Action,
     ) -> None:
-        """The courier has all commits taken in when they complete an order that it cannot serve."""
         self._state, self._closes, self._attached = epoch.state, closes, attached
         self._courier = epoch.env.courier
-        self._token = self._courier.listen(lambda _: take_commits())
+        self._take_commits = take_commits
         self._outlets: dict[Name, Outlet] = {}
         self.hidden: dict[Name, set[int]] = {}
         """The puts still on their way to the disks, which hide later ones too. A new life's puts
         may overtake them."""
-        self.order = partial(order, self._courier.item, self._token)
+
+    def listen(self, failed: Action) -> int:
+        """A token for orders. When one fails, all commits are taken in before `failed` is told."""
+
+        def hear(news: int) -> None:
+            self._take_commits()
+            failed() if news & DUE else self._courier.nudge()
+
+        return self._courier.listen(hear)
 
     def of(self, name: Name) -> Item:
         if name not in self._outlets:
@@ -62,6 +68,3 @@ class Outlets:
     def review(self) -> None:
         for name in self._outlets:
             self.aim(name)
-
-    def seal(self) -> None:
-        self._courier.forget(self._token)

@@ -18,7 +18,7 @@
 #include "../frame.h"
 #include "../mapping.h"
 
-enum { RUNG = 1, RETURNED = 2, UNSENT = 4, DUE = 8, KINDS = 16 }; /* of news */
+enum { RUNG = 1, RETURNED = 2, UNSENT = 4, DUE = 8, UNMAPPED = 16, KINDS = 32 }; /* of news */
 enum { MOST_EVENTS = 256 };
 
 typedef struct Link { struct Link *next, *before; } Link;
@@ -30,20 +30,21 @@ typedef struct Item {
     PyObject *arguments, *also;
     void (*forget)(struct Item *); /* when it leaves its list */
     long token, news;
-    bool done;
 } Item;
 
 struct Courier {
     Item item;
-    Link lanes, orders, landings, news;
+    Link lanes, orders, landings, watches, news;
     pthread_mutex_t lock;
-    int epoll, bell;
+    int epoll, bell, nudge;
+    PyObject *alarm; /* the beginning of the message with which a rank rings one */
     _Atomic bool has_news;
     _Atomic long closed; /* lanes */
-    bool rang;
+    bool rang, must_look;
     long rings, sent, landed;
 };
 
+#undef EACH
 #define EACH(Type, name, list) \
     for (Type *name = (Type *)(list).next, *after; after = (Type *)((Link *)name)->next, (Link *)name != &(list); name = after)
 #define LOCKED(courier) for (int once = !pthread_mutex_lock(&(courier)->lock); once; once = pthread_mutex_unlock(&(courier)->lock))
@@ -104,24 +105,31 @@ static PyObject *new_item(void *like, size_t size, PyObject *args, Link *list) {
 
 #include "lanes.h"
 #include "orders.h"
+#include "watches.h"
 
 static int step(Courier *self, int timeout) {
     struct epoll_event events[MOST_EVENTS];
     long closed = self->closed;
     int count = epoll_wait(self->epoll, events, MOST_EVENTS, timeout);
     LOCKED(self) { /* If a lane has closed meanwhile, the next step finds the others again. */
-        for (int k = 0; k < count && closed == self->closed; k++) serve_lane(events[k].data.ptr, events[k].events);
+        for (int k = 0; k < count && closed == self->closed; k++)
+            if (events[k].data.ptr) serve_lane(events[k].data.ptr, events[k].events);
+            else self->must_look = true, eventfd_read(self->nudge, &(eventfd_t){0});
         send_due(self);
+        if (self->must_look) EACH(Watch, watch, self->watches) look_at(watch);
+        self->must_look = false;
     }
     return count;
 }
 
 FUNCTION(courier) {
     Courier like = {.lock = PTHREAD_MUTEX_INITIALIZER}, *self;
-    if (!PyArg_ParseTuple(args, "O&O&", descriptor_in, &like.epoll, descriptor_in, &like.bell)) return NULL;
+    if (!PyArg_ParseTuple(args, "O&O&O&S", descriptor_in, &like.epoll, descriptor_in, &like.bell, descriptor_in, &like.nudge, &like.alarm))
+        return NULL;
+    if (epoll_ctl(like.epoll, EPOLL_CTL_ADD, like.nudge, &(struct epoll_event){EPOLLIN})) return PyErr_SetFromErrno(PyExc_OSError);
     PyObject *capsule = new_item(&like, sizeof like, args, NULL);
     if (capsule && item_in(capsule, (void **)&self))
-        for (Link **list = (Link *[]){&self->lanes, &self->orders, &self->landings, &self->news, NULL}; *list; list++)
+        for (Link **list = (Link *[]){&self->lanes, &self->orders, &self->landings, &self->watches, &self->news, NULL}; *list; list++)
             **list = (Link){*list, *list};
     return capsule;
 }
@@ -154,7 +162,7 @@ FUNCTION(news) {
 
 FUNCTION(withdraw) {
     Item *item;
-    return item_in(args, (void **)&item) ? (withdraw(item), PyBool_FromLong(item->done)) : NULL;
+    return item_in(args, (void **)&item) ? (withdraw(item), Py_NewRef(Py_None)) : NULL;
 }
 
 FUNCTION(counts) {
@@ -166,7 +174,8 @@ FUNCTION(counts) {
 #define OF_MANY(name) {#name, py_##name, METH_VARARGS}
 static PyMethodDef functions[] = {
     OF_MANY(courier), OF_MANY(step), OF_ONE(news), OF_ONE(withdraw), OF_ONE(counts), OF_MANY(lane), OF_MANY(lend),
-    OF_MANY(allow_sending), OF_MANY(landing), OF_ONE(stop_tagging), OF_MANY(outlet), OF_MANY(aim), OF_MANY(order), {NULL}};
+    OF_MANY(allow_sending), OF_MANY(landing), OF_ONE(stop_tagging), OF_MANY(outlet), OF_MANY(aim), OF_MANY(order),
+    OF_MANY(watch), OF_MANY(arm), OF_ONE(spread), {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__native(void) {

@@ -7,14 +7,14 @@ from gridlink.wire.shared_memory import SharedMemory
 
 Item: TypeAlias = object
 
-def courier(epoll: object, bell: object, /) -> Item: ...
+def courier(epoll: object, bell: object, nudge: object, alarm: bytes, /) -> Item: ...
 def step(courier: Item, for_ever: bool, /) -> bool: ...
 def news(courier: Item, /) -> list[int]:
-    """Each is 16 times an item's token, and the kinds of its news."""
+    """Each is 32 times an item's token, and the kinds of its news."""
 
 def counts(courier: Item, /) -> tuple[int, int, int]: ...
-def withdraw(item: Item, /) -> bool:
-    """The courier touches it no more. True if it is an order whose bundle was sent."""
+def withdraw(item: Item, /) -> None:
+    """The courier touches it no more."""
 
 def lane(courier: Item, token: int, socket: object, /) -> Item: ...
 def lend(lane: Item, doorbell: bytes | None, /) -> None:
@@ -44,13 +44,24 @@ def aim(outlet: Item, memory: SharedMemory | None, /) -> None: ...
 def order(
     courier: Item,
     token: int,
-    time: int,
+    puts: NDArray[Any],
+    stride: int,
     outlets: tuple[Item, ...],
     lane: Item = ...,
     text: bytes = ...,
+    lag: int = ...,
     plan: int = ...,
     programs: tuple[Program, ...] = ...,
     /,
-) -> Item:
-    """It is due when each outlet has its put of this time. The programs take one block from each
-    outlet in turn, and `text` is the bundle's message. If none is sent, the token has news."""
+) -> Item: ...
+def watch(
+    courier: Item,
+    token: int,
+    memories: tuple[SharedMemory, ...],
+    word: int,
+    alarm: int,
+    receipt: int,
+    /,
+) -> Item: ...
+def arm(watch: Item, due: int, limits: list[int], /) -> None: ...
+def spread(watch: Item, /) -> tuple[int, int, int]: ...

@@ -17,18 +17,23 @@ from gridlink.wire.body import SharedFile
 from gridlink.wire.channel import Refused
 from gridlink.wire.courier import _native
 from gridlink.wire.courier._native import withdraw as withdraw
-from gridlink.wire.messages import Message
+from gridlink.wire.messages import Message, Noted
 
 Item = object
 """What the courier has been given. It is withdrawn, at the latest, when nothing refers to it."""
 Action = Callable[[], object]
-_RUNG, _RETURNED, _UNSENT, _KINDS = 1, 2, 4, 16
+_RUNG, _RETURNED, _UNSENT, DUE, _KINDS = 1, 2, 4, 8, 32
 MOST_BYTES = 64 << 20
 """The most that the courier reads for one bundle, or lands for one read. It has one thread, and
 the broker's turns may have to wait for its step."""
 _HEADER = struct.Struct("<I24x")
 
 encode = msgspec.msgpack.Encoder().encode
+
+
+def beginning_of(message: Message) -> bytes:
+    """The bytes with which every message of its kind begins."""
+    return encode(message)[:1] + encode(type(message).__name__)
 
 
 class Counts(NamedTuple):
@@ -41,7 +46,8 @@ class Courier:
     def __init__(self) -> None:
         self.bell = SharedFile(os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK))
         """Readable when there is news that cannot wait."""
-        self.item = _native.courier(epoll(), self.bell)
+        self._nudge = SharedFile(os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK))
+        self.item = _native.courier(epoll(), self.bell, self._nudge, beginning_of(Noted("", 0)))
         self._tokens = count()
         self._unheard: deque[int] = deque()
         self._listeners: dict[int, Callable[[int], object]] = {}
@@ -57,6 +63,10 @@ class Courier:
     def step(self) -> bool:
         """In place of a thread. True if it has found anything to read."""
         return _native.step(self.item, False)
+
+    def nudge(self) -> None:
+        """Have it look at its orders and watches, after a change that no ring will show it."""
+        os.eventfd_write(self._nudge.descriptor, 1)
 
     def take_in(self) -> None:
         """At the start of each of the broker's turns. After an error, the next call goes on."""
@@ -106,7 +116,8 @@ class Lane:
         return self.item
 
     def put_off(self, doorbell: Message, rung: Action) -> None:
-        """In place of this message, `rung` is called at the next `take_in`."""
+        """In place of this message, `rung` is called at the next `take_in`. The rank's alarms are
+        taken too."""
         text = encode(doorbell)
         self._doorbell, self._rung = _HEADER.pack(len(text)) + text, rung
         self._flush()

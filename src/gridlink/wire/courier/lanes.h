@@ -103,14 +103,26 @@ static bool read_bundle(Lane *lane, size_t front) {
     return post(lane, size), lane->landing = NULL, true;
 }
 
+/* The size of the doorbell or the alarm that begins these bytes, or 0. */
+static ssize_t take_ring(Lane *lane, const uint8_t *seen, ssize_t count) {
+    Courier *courier = lane->item.courier;
+    Header header;
+    if (count >= (ssize_t)lane->doorbell_size && !memcmp(seen, lane->doorbell, lane->doorbell_size))
+        return courier->rings++, tell(&lane->item, RUNG), lane->doorbell_size;
+    if (count < (ssize_t)sizeof header) return 0;
+    memcpy(&header, seen, sizeof header);
+    ssize_t size = sizeof header + le32toh(header.length);
+    if (header.size || size > count || !skip(&(Text){seen + sizeof header, seen + size}, courier->alarm)) return 0;
+    return courier->must_look = true, size;
+}
+
 /* Any other frame stays in the socket, which goes back to Python. */
 static void read_lane(Lane *lane) {
     uint8_t seen[PEEK];
     ssize_t count = lane->lacking ? 0 : recv(lane->socket, seen, PEEK, MSG_PEEK | MSG_DONTWAIT), front = 0;
     if (count < 0 && errno == EAGAIN) return;
     lane->error = count < 0 ? errno : 0;
-    for (ssize_t size = lane->doorbell_size; size && count - front >= size && !memcmp(seen + front, lane->doorbell, size);)
-        front += size, lane->item.courier->rings++, tell(&lane->item, RUNG);
+    for (ssize_t size; lane->doorbell_size && (size = take_ring(lane, seen + front, count - front));) front += size;
     if (front) return (void)recv(lane->socket, seen, front, MSG_DONTWAIT);
     if (count >= (ssize_t)sizeof(Header) && !lane->doorbell_size) {
         memcpy(&lane->header, seen, sizeof(Header));

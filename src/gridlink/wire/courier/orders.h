@@ -14,14 +14,16 @@ typedef struct {
     Windows *memory;     /* NULL if its commits are not to be trusted */
     long slots, commit_ring, freed_ring;
     int64_t seen, committed; /* so many commits, and the time of this output's last */
+    int64_t unmapped;        /* the last commit that Python has been asked to map */
     volatile int64_t *known; /* Python needs no ring for the puts up to this time. */
 } Outlet;
 
 typedef struct {
     Item item;
     Lane *lane; /* NULL if Python is to make the bundle */
-    PyObject *text;
-    long long time, plan;
+    PyObject *text; /* of a bundle, up to its time */
+    long long time, stride, lag, plan;
+    int64_t *puts; /* shared with Python: `time`, and the first put that is not ordered */
     size_t count, ready, parts; /* outlets, those that have reached the time, and programs */
     int64_t *commits;           /* These three are of the step that packs it. */
     char *body;
@@ -51,30 +53,35 @@ static bool is_held(const Outlet *outlet, int64_t number) {
     return word_of(outlet, FREED) - commit.freed < outlet->slots && word_of(outlet, COMMITS) - number < outlet->slots;
 }
 
-enum { OTHER = -1, UNMAPPED = -2 };
+enum { OTHER = -1, OUT_OF_REACH = -2, LONGEST_ENDING = 11 };
 
 /* The time of a commit of this output. `rest` is its record from there on. */
 static int64_t time_of(const Outlet *outlet, int64_t number, Text *rest) {
     Commit commit = commit_of(outlet, number);
-    if (!(rest->at = (uint8_t *)bytes_at(outlet, commit.at, commit.length))) return UNMAPPED;
+    if (!(rest->at = (uint8_t *)bytes_at(outlet, commit.at, commit.length))) return OUT_OF_REACH;
     rest->end = rest->at + commit.length;
     int64_t time = skip(rest, outlet->beginning) ? number_in(rest) : OTHER;
     return time >= 0 && is_held(outlet, number) ? time : OTHER;
 }
 
 /* Only Python can map more of a segment, which it does as it takes the commit in. */
-static bool has_reached(Outlet *outlet, int64_t time) {
+static bool has_reached(Outlet *outlet, Order *order) {
+    int64_t time = order->time;
     if (time <= outlet->committed || time <= *outlet->known) return true;
     int64_t count = outlet->memory ? word_of(outlet, COMMITS) : 0, found;
     for (outlet->seen = Py_MAX(outlet->seen, count - outlet->slots); outlet->seen < count; outlet->seen++) {
-        if ((found = time_of(outlet, outlet->seen, &(Text){0})) == UNMAPPED) return wake_python(outlet->item.courier), false;
+        if ((found = time_of(outlet, outlet->seen, &(Text){0})) == OUT_OF_REACH) {
+            if (outlet->unmapped != outlet->seen) tell(&order->item, UNMAPPED);
+            return outlet->unmapped = outlet->seen, false;
+        }
         outlet->committed = Py_MAX(outlet->committed, found);
     }
     return time <= outlet->committed;
 }
 
 static bool is_due(Order *order) {
-    while (order->ready < order->count && has_reached(order->uses[order->ready], order->time)) order->ready++;
+    if (order->time >= __atomic_load_n(order->puts + 1, __ATOMIC_SEQ_CST)) return false;
+    while (order->ready < order->count && has_reached(order->uses[order->ready], order)) order->ready++;
     return order->ready == order->count;
 }
 
@@ -111,7 +118,7 @@ static bool prepare(Arena *arena, Order *order, Job *jobs) {
         job->result.head.size = changes_nothing(job) ? job->blocks->head.size : block_size(&job->result.head, job->result.planes);
         order->size += job->result.head.size;
     }
-    size_t front = padded(sizeof(Header) + PyBytes_GET_SIZE(order->text));
+    size_t front = padded(sizeof(Header) + PyBytes_GET_SIZE(order->text) + LONGEST_ENDING);
     char *next = borrow(arena, front + order->size);
     if (next) order->body = next += front;
     for (Job *job = jobs; next && job < jobs + count; next += job++->result.head.size) {
@@ -123,16 +130,25 @@ static bool prepare(Arena *arena, Order *order, Job *jobs) {
     return next && k == order->count;
 }
 
+/* Writes backwards, in MessagePack: the read's time, no ranks, and no addresses. Gives where they begin. */
+static char *write_ending(char *end, uint64_t time) {
+    int kind = time >> 32 ? 3 : time >> 16 ? 2 : time >> 8 ? 1 : 0;
+    *--end = 0x80, *--end = 0xc0;
+    for (int k = 0; k < 1 << kind; k++) *--end = time >> 8 * k;
+    if (time >= 0x80) *--end = 0xcc + kind;
+    return end;
+}
+
 static bool send_bundle(Order *order) {
     Lane *lane = order->lane;
     for (size_t k = 0; k < order->count; k++)
         if (!is_held(order->uses[k], order->commits[k])) return false;
-    size_t length = PyBytes_GET_SIZE(order->text), size = sizeof(Header) + length + order->size;
+    char *text = write_ending(order->body, order->time + order->lag) - PyBytes_GET_SIZE(order->text);
+    size_t length = order->body - text, size = sizeof(Header) + length + order->size;
     Header header = {htole32(length), htole64(order->size)};
     spell(xxh3.whole(order->body, order->size), header.digest);
-    char *frame = memcpy(order->body - length - sizeof header, &header, sizeof header);
-    memcpy(frame + sizeof header, PyBytes_AS_STRING(order->text), length);
-    return send_frame(lane, frame, size);
+    memcpy(text, PyBytes_AS_STRING(order->text), PyBytes_GET_SIZE(order->text));
+    return send_frame(lane, memcpy(text - sizeof header, &header, sizeof header), size);
 }
 
 /* The bundles of one step are packed together, as they read the same pieces. Python gets those that fail. */
@@ -153,15 +169,21 @@ static void send_due(Courier *self) {
         }
         take_turns(jobs, count);
         EACH(Order, order, due) {
-            unlist(&order->item.link), self->sent += order->item.done = send_bundle(order);
-            if (!order->item.done) tell(&order->item, DUE);
+            unlist(&order->item.link);
+            if (!send_bundle(order)) {
+                tell(&order->item, DUE);
+                continue;
+            }
+            self->sent++, order->ready = order->size = 0, enlist(&self->orders, &order->item.link);
+            __atomic_store_n(order->puts, order->time += order->stride, __ATOMIC_SEQ_CST);
+            more = true;
         }
         release(&arena);
     }
 }
 
 FUNCTION(outlet) {
-    Outlet like = {.committed = -1};
+    Outlet like = {.committed = -1, .unmapped = -1};
     PyArrayObject *known;
     if (!PyArg_ParseTuple(args, "O&SO(lll)", item_in, &like.item.courier, &like.beginning, &known, &like.slots,
                           &like.commit_ring, &like.freed_ring))
@@ -170,15 +192,11 @@ FUNCTION(outlet) {
     return new_item(&like, sizeof like, args, NULL);
 }
 
-/* Here and for a new order: a ring that has just been put off may be the last that some bundle awaits. */
 FUNCTION(aim) {
     Outlet *outlet;
     PyObject *memory;
     if (!PyArg_ParseTuple(args, "O&O", item_in, &outlet, &memory)) return NULL;
-    LOCKED(outlet->item.courier) {
-        outlet->memory = memory == Py_None ? NULL : (Windows *)memory, outlet->seen = 0;
-        wake_python(outlet->item.courier);
-    }
+    LOCKED(outlet->item.courier) outlet->memory = memory == Py_None ? NULL : (Windows *)memory, outlet->seen = 0, outlet->unmapped = -1;
     Py_XSETREF(outlet->item.also, Py_NewRef(memory));
     Py_RETURN_NONE;
 }
@@ -186,9 +204,11 @@ FUNCTION(aim) {
 FUNCTION(order) {
     Order like = {0};
     PyObject *outlets, *programs;
-    if (!PyArg_ParseTuple(args, "O&lLO!|O&SLO!", item_in, &like.item.courier, &like.item.token, &like.time, &PyTuple_Type, &outlets,
-                          item_in, &like.lane, &like.text, &like.plan, &PyTuple_Type, &programs))
+    PyArrayObject *puts;
+    if (!PyArg_ParseTuple(args, "O&lOLO!|O&SLLO!", item_in, &like.item.courier, &like.item.token, &puts, &like.stride, &PyTuple_Type,
+                          &outlets, item_in, &like.lane, &like.text, &like.lag, &like.plan, &PyTuple_Type, &programs))
         return NULL;
+    like.puts = words_of(puts), like.time = *like.puts;
     like.count = PyTuple_GET_SIZE(outlets), like.parts = like.lane ? PyTuple_GET_SIZE(programs) : 0;
     size_t size = sizeof like + (like.count + like.parts) * sizeof(void *);
     Order *order = memcpy(alloca(size), &like, sizeof like);
@@ -196,7 +216,5 @@ FUNCTION(order) {
         if (!(order->uses[k] = k < like.count ? PyCapsule_GetPointer(PyTuple_GET_ITEM(outlets, k), "item")
                                               : PyCapsule_GetPointer(PyTuple_GET_ITEM(programs, k - like.count), CAPSULE)))
             return NULL;
-    PyObject *capsule = new_item(order, size, args, &like.item.courier->orders);
-    if (like.item.courier->has_news) LOCKED(like.item.courier) wake_python(like.item.courier);
-    return capsule;
+    return new_item(order, size, args, &like.item.courier->orders);
 }
