@@ -7,26 +7,15 @@ import pytest
 
 from gridlink.broker import node
 from gridlink.broker.exchange.route_sender import RouteSender
-from gridlink.config.spec import RunSpec
 from gridlink.errors import EndOfStream
 from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.puppet import Puppet, joined, result
-from tests.simulator.scenario import Scenario, component
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, far_holder, one_way, play
 from tests.simulator.world import World
+from tests.support.simulator.bundled import three_to_two
 from tests.support.simulator.listening import listen
-
-
-def three_to_two(air=None, **settings):
-    components = {
-        "ocean": component(3),
-        "air": component(2, "ocean", produces=False, **{"delivery": "bundled"} | (air or {})),
-    }
-    homes = {("ocean", k): HOME for k in range(3)} | {("air", k): "b4" for k in range(2)}
-    settings = {"brokers": 5, "steps": 100, "hiccups": 0, "pace": 0.02} | settings
-    return Scenario(RunSpec(components=components, stalled=70.0), homes, **settings)
 
 
 def shares(world, first, last):

@@ -235,7 +235,7 @@ def watched(ends):
     return SimpleNamespace(watch=watch, get=get)
 
 
-@pytest.mark.parametrize("ranks", permutations(range(3)))
+@pytest.mark.parametrize("ranks", [*permutations(range(3))])
 def test_a_watch_wakes_python_once_when_the_last_rank_has_read(ends, watched, ranks):
     assert not any(watched.get(rank, 1) for rank in ranks)
     rings = []

@@ -62,7 +62,10 @@ class Order:
     ) -> None:
         self._courier, self.stride = courier, puts.step
         shared = np.array([puts.start, puts.stop], np.int64)
-        self._puts, what = Words(shared), (courier.item, token, shared, puts.step, outlets)
+        self._puts, what = (
+            Words(shared.view(np.uint8)),
+            (courier.item, token, shared, puts.step, outlets),
+        )
         if recipe is None:
             self._item = _native.order(*what)
         else:
