@@ -19,7 +19,16 @@ from gridlink.wire.courier.landings import Landings
 from gridlink.wire.courier.orders import FROM_PIECES, Order, Outlet, Recipe
 from gridlink.wire.courier.watches import ReadWatch
 from gridlink.wire.inbox import Board, Inbox, board_words
-from gridlink.wire.segment import ALARM, RETURNED, RankSegment, Segment, read_word, rings
+from gridlink.wire.segment import (
+    ALARM,
+    AWAITED,
+    RETURNED,
+    RING_FROM,
+    RankSegment,
+    Segment,
+    read_word,
+    rings,
+)
 from gridlink.wire.shared_memory import SharedMemory
 from tests.fuzz.mutations import INTEGERS
 
@@ -151,7 +160,8 @@ def test_each_field_group_is_made_from_its_own_block_of_the_rows(ends):
 @pytest.mark.parametrize("why", ["freed", "no rows", "logged", "other cells", "lane in use"])
 def test_a_bundle_that_it_cannot_make_is_left_to_python(ends, why):
     ranks = [Rank(ends.courier), Rank(ends.courier)]
-    given = ordered(ends, ranks, backwards(10, 10), plan=7 if why == "no rows" else FROM_PIECES)
+    plan = 7 if why == "no rows" else FROM_PIECES
+    given = ordered(ends, ranks[::-1], backwards(10, 10), plan=plan)
     if why == "logged":
         ranks[0].outlet.known[0] = TIME
     else:
@@ -199,17 +209,29 @@ def test_python_is_told_when_the_unsent_bytes_meet_an_error(ends):
     assert ends.news() == ["flush"] and ends.lane.allow_sending(False)
 
 
-def test_only_a_rank_s_second_ring_or_another_message_wakes_python(ends):
-    ring = m.Committed(shard="b0", epoch=2)
-    ends.lane.put_off(ring, lambda: ends.told.append("rung"))
+def test_only_a_full_batch_of_commits_or_another_message_wakes_python(ends):
+    ring, rank = m.Committed(shard="b0", epoch=2), Rank(ends.courier)
+    ends.lane.put_off(ring, rank.held, 3, lambda: ends.told.append("committed"))
     ends.lane.lend()
-    for wakes in (False, True):
+    for time, wakes in enumerate((True, False, False, True, False)):
+        rank.put(time, block(0))
+        assert (time + 1 >= rank.own.words[RING_FROM]) == wakes
         ends.outer.sendall(frame(ring))
-        ends.courier.step()
-        assert is_readable(ends.courier.bell) == wakes
+        assert ends.news() == ["committed"] * wakes
     ends.outer.sendall(frame(ring) + frame(m.Ping()))
-    assert ends.news() == ["read", "rung"]
-    assert ends.inner.recv(999) == frame(m.Ping())
+    assert ends.news() == ["read"] and ends.inner.recv(999) == frame(m.Ping())
+    for _ in range(2):
+        ends.courier.take_commits()
+        assert ends.told == ["read", "committed"]
+
+
+def test_an_order_asks_one_rank_at_a_time_to_ring(ends):
+    ranks = [Rank(ends.courier) for _ in range(3)]
+    given = ordered(ends, ranks, backwards(10, 10, 10))
+    for late, awaited in (1, [0, 0, 1]), (2, [0, 0, 1]), (0, [1, 0, 1]):
+        assert not ends.news() and [rank.own.words[AWAITED] for rank in ranks] == awaited
+        ranks[late].put(TIME, block(0))
+    assert not ends.news() and is_sent(given)
 
 
 @pytest.fixture
@@ -219,7 +241,7 @@ def watched(ends):
     watch = ReadWatch(
         ends.courier, [r.held for r in ranks], word, lambda: ends.told.append("moved")
     )
-    ends.lane.put_off(m.Committed(), int)
+    ends.lane.put_off(m.Committed(), ranks[0].held, 1, int)
     ends.lane.lend()
     watch.arm(2, [4, 4, 4])
 

@@ -20,6 +20,7 @@
 
 enum { RUNG = 1, RETURNED = 2, UNSENT = 4, DUE = 8, UNMAPPED = 16, KINDS = 32 }; /* of news */
 enum { MOST_EVENTS = 256 };
+enum { COMMITS, FREED, RING_FROM = 4, AWAITED }; /* a segment's first words, as in `wire/segment.py` */
 
 typedef struct Link { struct Link *next, *before; } Link;
 typedef struct Courier Courier;
@@ -60,17 +61,18 @@ static void unlist(Link *link) {
     link->next = NULL;
 }
 
-static void wake_python(Courier *self) {
-    if (self->has_news && !self->rang) self->rang = true, eventfd_write(self->bell, 1);
-}
+static int64_t *word_in(const Windows *segment, long word) { return (int64_t *)segment->window->memory + word; }
 
-/* Only a doorbell's first ring may wait for Python's next turn. */
+/* Without its closed bit. */
+static int64_t load_word(const int64_t *word) { return __atomic_load_n(word, __ATOMIC_SEQ_CST) & INT64_MAX; }
+
+static void store_word(int64_t *word, int64_t value) { __atomic_store_n(word, value, __ATOMIC_SEQ_CST); }
+
 static void tell(Item *item, long news) {
-    bool may_wait = news == RUNG && !item->news;
     if (!item->news) enlist(&item->courier->news, &item->in_news);
     item->news |= news;
     item->courier->has_news = true;
-    if (!may_wait) wake_python(item->courier);
+    if (!item->courier->rang) item->courier->rang = true, eventfd_write(item->courier->bell, 1);
 }
 
 static int item_in(PyObject *capsule, void **item) {
@@ -175,7 +177,7 @@ FUNCTION(counts) {
 static PyMethodDef functions[] = {
     OF_MANY(courier), OF_MANY(step), OF_ONE(news), OF_ONE(withdraw), OF_ONE(counts), OF_MANY(lane), OF_MANY(lend),
     OF_MANY(allow_sending), OF_MANY(landing), OF_ONE(stop_tagging), OF_MANY(outlet), OF_MANY(aim), OF_MANY(order),
-    OF_MANY(watch), OF_MANY(arm), OF_ONE(spread), {NULL}};
+    OF_MANY(follow_commits), OF_ONE(committed), OF_MANY(watch), OF_MANY(arm), OF_ONE(spread), {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__native(void) {

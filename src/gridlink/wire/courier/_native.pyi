@@ -20,6 +20,10 @@ def lane(courier: Item, token: int, socket: object, /) -> Item: ...
 def lend(lane: Item, doorbell: bytes | None, /) -> None:
     """Raises the error with which the lane came back. With None, it does no more than that."""
 
+def follow_commits(lane: Item, memory: SharedMemory | None, batch: int, /) -> None: ...
+def committed(courier: Item, /) -> list[int]:
+    """The tokens of the lanes whose ranks have committed since the last call."""
+
 def allow_sending(lane: Item, allowed: bool, /) -> bytes:
     """Gives what the socket has had no room for."""
 

@@ -18,11 +18,14 @@ from gridlink.wire.channel import Refused
 from gridlink.wire.courier import _native
 from gridlink.wire.courier._native import withdraw as withdraw
 from gridlink.wire.messages import Message, Noted
+from gridlink.wire.segment import Segment
 
 Item = object
 """What the courier has been given. It is withdrawn, at the latest, when nothing refers to it."""
 Action = Callable[[], object]
 _RUNG, _RETURNED, _UNSENT, DUE, _KINDS = 1, 2, 4, 8, 32
+_COMMITTED = 0
+"""The news of a lane that `take_commits` has found."""
 MOST_BYTES = 64 << 20
 """The most that the courier reads for one bundle, or lands for one read. It has one thread, and
 the broker's turns may have to wait for its step."""
@@ -70,8 +73,17 @@ class Courier:
 
     def take_in(self) -> None:
         """At the start of each of the broker's turns. After an error, the next call goes on."""
+        self._unheard += _native.news(self.item)
+        self._tell_listeners()
+
+    def take_commits(self) -> None:
+        """Have every rank's new commits taken in. Otherwise they wait until one has a batch."""
+        if tokens := _native.committed(self.item):
+            self._unheard += (token * _KINDS + _COMMITTED for token in tokens)
+            self._tell_listeners()
+
+    def _tell_listeners(self) -> None:
         unheard = self._unheard
-        unheard += _native.news(self.item)
         while unheard:
             news = unheard.popleft()
             if listener := self._listeners.get(news // _KINDS):
@@ -95,7 +107,7 @@ class Lane:
         self._token = courier.listen(self._hear)
         self.item = _native.lane(courier.item, self._token, sock)
         self._doorbell: bytes | None = None
-        self._rung: Action = int
+        self._committed: Action = int
         self.is_lent = self.sends = False
         self.allow_sending = partial(_native.allow_sending, self.item)
         """Gives the bytes that the courier has yet to send, which must go first."""
@@ -115,15 +127,17 @@ class Lane:
             self._flush()
         return self.item
 
-    def put_off(self, doorbell: Message, rung: Action) -> None:
-        """In place of this message, `rung` is called at the next `take_in`. The rank's alarms are
-        taken too."""
+    def put_off(self, doorbell: Message, segment: Segment, batch: int, committed: Action) -> None:
+        """Take the rank's doorbells and alarms. `committed` is called by `take_commits`, which
+        the rank brings about once it has made `batch` further commits."""
         text = encode(doorbell)
-        self._doorbell, self._rung = _HEADER.pack(len(text)) + text, rung
+        self._doorbell, self._committed = _HEADER.pack(len(text)) + text, committed
+        _native.follow_commits(self.item, segment.memory, batch)
         self._flush()
 
     def ignore_rings(self) -> None:
-        self._rung = int
+        self._committed = int
+        _native.follow_commits(self.item, None, 0)
 
     def lend(self) -> None:
         _native.lend(self.item, self._doorbell)
@@ -144,7 +158,7 @@ class Lane:
         withdraw(self.item)
         self._courier.forget(self._token)
         self._doorbell = None
-        self._rung = self._read = self._flush = int
+        self._committed = self._read = self._flush = int
 
     def _hear(self, news: int) -> None:
         if news & _RETURNED:
@@ -152,4 +166,6 @@ class Lane:
         if news & _UNSENT:
             self._flush()
         if news & _RUNG:
-            self._rung()
+            self._courier.take_commits()
+        if news == _COMMITTED:
+            self._committed()

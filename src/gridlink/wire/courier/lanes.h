@@ -19,6 +19,8 @@ typedef struct {
     bool may_send;
     char doorbell[PEEK], *rest; /* of the frames that the socket has had no room for */
     size_t doorbell_size, rest_size, rest_sent, lacking, sender;
+    Windows *segment; /* of a rank whose commits are followed */
+    int64_t batch, told; /* Python is woken when so many commits have followed those that it was told of. */
     Header header; /* of the bundle that is being read */
     Landing *landing; /* NULL if that is no longer wanted */
 } Lane;
@@ -107,8 +109,11 @@ static bool read_bundle(Lane *lane, size_t front) {
 static ssize_t take_ring(Lane *lane, const uint8_t *seen, ssize_t count) {
     Courier *courier = lane->item.courier;
     Header header;
-    if (count >= (ssize_t)lane->doorbell_size && !memcmp(seen, lane->doorbell, lane->doorbell_size))
-        return courier->rings++, tell(&lane->item, RUNG), lane->doorbell_size;
+    if (count >= (ssize_t)lane->doorbell_size && !memcmp(seen, lane->doorbell, lane->doorbell_size)) {
+        const Windows *segment = lane->segment;
+        if (segment && load_word(word_in(segment, COMMITS)) >= load_word(word_in(segment, RING_FROM))) tell(&lane->item, RUNG);
+        return courier->rings++, lane->doorbell_size;
+    }
     if (count < (ssize_t)sizeof header) return 0;
     memcpy(&header, seen, sizeof header);
     ssize_t size = sizeof header + le32toh(header.length);
@@ -197,6 +202,30 @@ FUNCTION(lend) {
     int error = lane->error;
     if (doorbell && !error) LOCKED(lane->item.courier) error = watch_socket(lane, EPOLLIN, true) ? 0 : errno;
     return (errno = error) ? PyErr_SetFromErrno(PyExc_OSError) : Py_NewRef(Py_None);
+}
+
+FUNCTION(follow_commits) {
+    Lane *lane;
+    PyObject *memory;
+    long long batch;
+    if (!PyArg_ParseTuple(args, "O&OL", item_in, &lane, &memory, &batch)) return NULL;
+    LOCKED(lane->item.courier) lane->segment = memory == Py_None ? NULL : (Windows *)memory, lane->batch = batch, lane->told = 0;
+    Py_XSETREF(lane->item.also, Py_NewRef(memory));
+    Py_RETURN_NONE;
+}
+
+/* Only Python changes the list of lanes, and what this reads of them. So it need not wait for a step. */
+FUNCTION(committed) {
+    Courier *self;
+    PyObject *found = item_in(args, (void **)&self) ? PyList_New(0) : NULL;
+    if (found) EACH(Lane, lane, self->lanes) {
+        int64_t count = lane->segment ? load_word(word_in(lane->segment, COMMITS)) : lane->told;
+        PyObject *token = count == lane->told ? NULL : PyLong_FromLong(lane->item.token);
+        if (token && !PyList_Append(found, token)) store_word(word_in(lane->segment, RING_FROM), (uint64_t)(lane->told = count) + lane->batch);
+        Py_XDECREF(token);
+    }
+    PyErr_Clear(); /* What found no memory stays for the next call. */
+    return found;
 }
 
 FUNCTION(allow_sending) {

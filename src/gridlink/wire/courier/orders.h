@@ -4,8 +4,6 @@
  * one counts only if the slot is still held afterwards.
  */
 
-enum { COMMITS, FREED }; /* a segment's first words */
-
 typedef struct { int64_t at, length, slot, freed; } Commit;
 
 typedef struct {
@@ -32,7 +30,7 @@ typedef struct {
 } Order;
 
 static int64_t word_of(const Outlet *outlet, long word) {
-    return __atomic_load_n((int64_t *)outlet->memory->window->memory + word, __ATOMIC_SEQ_CST) & INT64_MAX;
+    return load_word(word_in(outlet->memory, word));
 }
 
 static Commit commit_of(const Outlet *outlet, int64_t number) {
@@ -64,11 +62,12 @@ static int64_t time_of(const Outlet *outlet, int64_t number, Text *rest) {
     return time >= 0 && is_held(outlet, number) ? time : OTHER;
 }
 
-/* Only Python can map more of a segment, which it does as it takes the commit in. */
+/* A rank that has not is asked to ring its next commit. Only Python can map more of a segment, which it does as it takes the commit in. */
 static bool has_reached(Outlet *outlet, Order *order) {
     int64_t time = order->time;
     if (time <= outlet->committed || time <= *outlet->known) return true;
-    int64_t count = outlet->memory ? word_of(outlet, COMMITS) : 0, found;
+    if (!outlet->memory) return false;
+    int64_t count = word_of(outlet, COMMITS), found;
     for (outlet->seen = Py_MAX(outlet->seen, count - outlet->slots); outlet->seen < count; outlet->seen++) {
         if ((found = time_of(outlet, outlet->seen, &(Text){0})) == OUT_OF_REACH) {
             if (outlet->unmapped != outlet->seen) tell(&order->item, UNMAPPED);
@@ -76,12 +75,15 @@ static bool has_reached(Outlet *outlet, Order *order) {
         }
         outlet->committed = Py_MAX(outlet->committed, found);
     }
-    return time <= outlet->committed;
+    if (time <= outlet->committed) return true;
+    if (word_of(outlet, AWAITED) != count + 1) store_word(word_in(outlet->memory, AWAITED), (uint64_t)count + 1);
+    return word_of(outlet, COMMITS) > count && has_reached(outlet, order);
 }
 
+/* Ranks often finish in the order of their numbers, so the last is awaited first. */
 static bool is_due(Order *order) {
-    if (order->time >= __atomic_load_n(order->puts + 1, __ATOMIC_SEQ_CST)) return false;
-    while (order->ready < order->count && has_reached(order->uses[order->ready], order)) order->ready++;
+    if (order->time >= load_word(order->puts + 1)) return false;
+    while (order->ready < order->count && has_reached(order->uses[order->count - 1 - order->ready], order)) order->ready++;
     return order->ready == order->count;
 }
 
@@ -175,7 +177,7 @@ static void send_due(Courier *self) {
                 continue;
             }
             self->sent++, order->ready = order->size = 0, enlist(&self->orders, &order->item.link);
-            __atomic_store_n(order->puts, order->time += order->stride, __ATOMIC_SEQ_CST);
+            store_word(order->puts, order->time += order->stride);
             more = true;
         }
         release(&arena);

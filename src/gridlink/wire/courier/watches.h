@@ -15,10 +15,8 @@ typedef struct {
     Reader readers[];
 } Watch;
 
-static int64_t load_word(const int64_t *word) { return __atomic_load_n(word, __ATOMIC_SEQ_CST) & INT64_MAX; }
-
 static void set_alarm(const Watch *self, const Reader *reader, int64_t note) {
-    __atomic_store_n(reader->note + self->alarm, Py_MIN(note, reader->limit), __ATOMIC_SEQ_CST);
+    store_word(reader->note + self->alarm, Py_MIN(note, reader->limit));
 }
 
 /* All must reach `due`, so it is enough that one laggard at a time rings when it has. */
@@ -49,7 +47,7 @@ FUNCTION(watch) {
     size_t size = sizeof like + (like.count = PyTuple_GET_SIZE(memories)) * sizeof(Reader);
     Watch *watch = memcpy(alloca(size), &like, sizeof like);
     for (size_t k = 0; k < like.count; k++)
-        watch->readers[k] = (Reader){(int64_t *)((Windows *)PyTuple_GET_ITEM(memories, k))->window->memory + word};
+        watch->readers[k] = (Reader){word_in((Windows *)PyTuple_GET_ITEM(memories, k), word)};
     return new_item(watch, size, args, &like.item.courier->watches);
 }
 
