@@ -12,6 +12,7 @@ from gridlink.wire import messages as m
 from tests.simulator import backlogs, faults, nemesis, together
 from tests.simulator.rank import Rank
 from tests.simulator.scripting import (
+    AIR,
     OCEAN,
     after,
     expect,
@@ -58,6 +59,7 @@ def test_one_that_waits_for_a_backlog_outlasts_a_later_get_that_times_out():
             faults.destroy_broker(world, far_holder(world))
             shard = after(world, OCEAN, "began checkpoint", 10).link._session.shard
             cancels = listen(world, m.Cancel)
+            faults.pause(world, world.ranks[AIR], 2)  # so that one of the ocean's gets times out
             after(world, OCEAN, "put", 18)
             assert any(cancel.shard == shard for cancel in cancels)
             assert not world.records("component/").components["ocean"].checkpoint

@@ -76,5 +76,7 @@ class Landing:
         ]
 
     def end(self) -> None:
+        """A rank may pin its read long after this, which must keep no ended epoch alive."""
+        self._landed = int
         _native.withdraw(self._item)
         self._owner.courier.forget(self._token)
