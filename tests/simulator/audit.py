@@ -5,7 +5,7 @@ from copy import copy
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.state_transfer import UNCOPIED, Joiner
 from gridlink.broker.state.shard_state import freeze
-from gridlink.broker.storage.shard_store import Unreadable
+from gridlink.broker.storage.shard_store import SPILL_AT, Unreadable
 from gridlink.config.cuts import most_cuts
 from gridlink.plan.summary import _pieces_kept, reads_kept, worst_disk, worst_storage
 from gridlink.wire.messages import EpochFailed, Snapshot
@@ -126,6 +126,13 @@ def _steps(members):
             for feed in stream.feeds.values():
                 yield from (*feed.reads.values(), *feed.unfolded.values())
                 yield from [feed.total] if feed.total else ()
+
+
+def writes(broker):
+    """By shard, a token of the write under way, if memory is so short that it will evict."""
+    memory = broker.node._context.memory
+    replicas = broker.node.replicas.items() if memory.used > SPILL_AT * memory.budget else ()
+    return {shard: each.store._began for shard, each in replicas if each.store._busy}
 
 
 def is_writing(world):

@@ -14,6 +14,7 @@ from gridlink.broker.storage import shard_file
 from gridlink.broker.storage.changes import replay
 from gridlink.client import admin
 from gridlink.wire.records import NEVER
+from tests.simulator import audit
 from tests.simulator.clock import Breach, sleep, until
 from tests.simulator.world import STORE
 
@@ -79,6 +80,7 @@ def crash_machine(world, name, seconds, disk="good"):
 
 def rot(world, name):
     _spoil(world, name, "corrupt")
+    world.rotten_writes += audit.writes(world.brokers[name]).values()
     _lose(world, name)
     _lasting(world, f"rot {name}", 0)
 

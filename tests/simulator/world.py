@@ -47,6 +47,8 @@ class World:
         self.faults = []
         self.recovered_floors = {}
         self.rotted = self.spoiled = False
+        self.rotten_writes = []
+        """Those under way when their disks rotted. Their bytes may leave memory as they end."""
         self.copied_late = set()
         self.beyond = False
         """More has failed at once than Gridlink promises to survive."""
@@ -166,7 +168,9 @@ class World:
     def sound(self, holder, shard):
         broker = self.brokers[holder.name]
         alive = broker.alive and not broker.leaving and broker.card.life == holder.life
-        return alive and audit.readable(broker, shard)
+        writing = audit.writes(broker).get(shard)
+        is_doomed = any(writing is each for each in self.rotten_writes)
+        return alive and not is_doomed and audit.readable(broker, shard)
 
     def whole(self):
         """Whether every shard is served by two live holders."""
