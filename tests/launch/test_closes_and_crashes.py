@@ -1,12 +1,7 @@
 """No clock or pipe turns a crash into a detach, and a reader that has had every step is done."""
 
-from unittest.mock import Mock
-
 import pytest
 
-from gridlink.launch.slurm.losses import Losses, Move
-from gridlink.wire import messages as m
-from gridlink.wire.folder import BrokerInfo, scheduler_job
 from tests.support.launch.closing import CLOSING_IN_FINALLY, reading
 from tests.support.launch.scripts import EVERY_READ, job, notes, with_reader
 from tests.support.slurm.cluster import submit  # noqa: F401
@@ -113,22 +108,3 @@ def test_a_slow_shutdown_of_its_node_detaches_no_reader(start_run, submit, handl
     steer = HELD + TERMINATE.format("$(cat node)", "") + "sleep 9\n" + lose("$(cat node)")
     submit(run, nodes=3, spares=1, steer=steer + FINISH).result()
     assert sorted(set(notes(run, "air"))) == EVERY_READ, output(run)
-
-
-@pytest.mark.parametrize("is_back", [False, True])
-def test_a_node_whose_broker_has_moved_is_lost_only_until_it_starts_another(is_back):
-    def card(life, node):
-        where = {"address": "", "machine": f"node{node}", "share": f"{node}/3"}
-        return BrokerInfo(name=f"b{life}", life=life, job=scheduler_job(), **where)
-
-    cards, nodes = [card(1, 1)], ["node0", "node1", "node2"]
-    steps = Mock(running_on=lambda _: ["ocean"])
-    losses = Losses(Mock(cards=lambda: cards), Mock(nodes=nodes), steps, 5)
-    losses._move, losses._offered = lambda *_: Move("node2", ["b1"], []), {1}
-    absence = m.Absence(card=cards[0], seconds=5, drained=False, needed=True, awaited=False)
-    losses._absent = [absence]
-    assert list(losses.moves())
-    losses._absent = []
-    cards += [card(2, 2), *[card(3, 1)] * is_back]
-    assert not list(losses.moves())
-    assert ("has lost a node" in losses.why_leave(failing=False)) != is_back

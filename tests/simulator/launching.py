@@ -173,6 +173,9 @@ class Launcher:
                 rank.kill()
         sleep(world.random.choice([0, 0, 0.3]))
 
+    def obey(self, orders):
+        pass
+
     def report(self):
         return Report(
             job=1,

@@ -92,35 +92,3 @@ def test_a_machine_that_only_the_coordinator_misses_has_time_to_dig_its_tunnel(i
         assert stand_by(world, 1, SILENCE + 5) == [name] * is_dead
 
     play(one_way(steps=150, pace=0.3, run={"lost": 300.0, "stalled": 600.0}), story)
-
-
-@pytest.mark.parametrize(
-    ("durability", "far_is_dead", "rewinds", "needs_rewind"),
-    [
-        ("disk", False, False, None),
-        ("disk", False, True, True),
-        ("disk", True, False, False),
-        ("auto", True, False, None),
-        ("auto", True, True, True),
-    ],
-)
-def test_a_silent_holder_s_disk_is_given_away_only_with_a_rewind_or_every_put(
-    durability, far_is_dead, rewinds, needs_rewind
-):
-    """None stands for no offer. The spare never comes, and both holders wake."""
-
-    def story(world):
-        air, holders = off_the_seeds(world)
-        near, far = (world.brokers[name].card.life for name in holders)
-        for name in holders:
-            faults.pause(world, world.brokers[name], 25)
-        offers, end = {}, world.clock.now + 20
-        known = {"dead": [far] * far_is_dead, "overdue": [near], "rewinds": rewinds}
-        while world.clock.now < end:
-            if offer := admin.standby(world.folder, 1 + len(offers), 20, **known):
-                offers[offer.broker] = offer.needs_rewind
-            sleep(0.1)
-        assert offers.get(HOME) is needs_rewind and (holders[1] in offers) == far_is_dead
-        air.resume()
-
-    play(one_way(air={"delivery": "bundled"}, run={"durability": durability}, brokers=7), story)

@@ -6,12 +6,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from gridlink.client import admin
 from gridlink.errors import ConfigError
+from gridlink.launch.slurm.allocation import Allocation
 from gridlink.launch.slurm.brokers import BrokerSteps
 from gridlink.launch.slurm.domains import domains_of
-from gridlink.launch.slurm.losses import Losses
-from gridlink.wire import messages as m
 from gridlink.wire import stamp
 from gridlink.wire.folder import BrokerInfo
 from tests.harness import wait_until
@@ -220,26 +218,11 @@ def test_ranks_double_up_when_more_nodes_are_lost_than_there_are_spares(at_step_
     assert "node5 takes its place" in output(run) and "Its ranks double up on" in output(run)
 
 
-def test_the_supervisor_asks_for_losses_by_no_broker_that_may_be_among_them(monkeypatch):
-    first, lost = (
-        BrokerInfo(name=f"b{n}", life=n, address=f"ib{n}:1", machine=f"node{n}", share=f"{n}/2")
-        for n in range(2)
-    )
-    absence = m.Absence(card=lost, seconds=5, drained=False, needed=False, awaited=False)
-    folder, ways = Mock(card=lambda _: first, cards=list), {}
+def test_the_launcher_reports_by_no_broker_that_may_be_lost():
+    first = BrokerInfo(name="b0", life=1, address="ib0:1", machine="node0")
+    folder = Mock(card={"b0": first}.get)
     folder.manifest().outer_seed = "node0:1"
-
-    def answer(_folder, request, _timeout, via=None):
-        ways[type(request)] = via and via.address
-        if isinstance(request, m.OfferSpare):
-            losses.stop()
-        return m.Losses(1, [absence], 1, False)
-
-    monkeypatch.setattr(admin, "_ask", answer)
-    monkeypatch.setattr("gridlink.launch.locks.holder", lambda *_: None)
-    monkeypatch.setattr("gridlink.launch.locks.has_left", lambda *_: False)
-    (losses := Losses(folder, Mock(nodes=["node0", "node1"]), Mock(), 60))._listen()
-    assert ways == {m.GetLosses: "node0:1", m.OfferSpare: "node0:1"}
+    assert Allocation._via.fget(Mock(folder=folder)).address == "node0:1"
 
 
 @pytest.mark.parametrize("ranks", [6, 4], ids=["on a shared node", "on its own node"])

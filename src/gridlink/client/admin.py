@@ -3,7 +3,7 @@
 import logging
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from math import inf
 from typing import Any, Literal
@@ -189,18 +189,11 @@ def roll_back(folder: RunFolder, generation: int, timeout: float) -> None:
 
 
 def standby(
-    folder: RunFolder,
-    spare: int,
-    timeout: float,
-    dead: Iterable[int] = (),
-    unused: bool = False,
-    via: BrokerInfo | None = None,
-    overdue: Iterable[int] = (),
-    rewinds: bool = False,
+    folder: RunFolder, spare: int, timeout: float, unused: bool = False
 ) -> m.SpareAssignment | None:
     """The lost machine that this spare is to replace, if there is one. See `OfferSpare`."""
-    offer = m.OfferSpare(1, spare, list(dead), unused, list(overdue), rewinds)
-    reply = _ask(folder, offer, timeout, via)
+    offer = m.OfferSpare(1, spare, unused)
+    reply = _ask(folder, offer, timeout)
     return reply if isinstance(reply, m.SpareAssignment) else None
 
 

@@ -422,10 +422,13 @@ class Membership:
             due = known or (self.ticks - since) * TICK >= patience
             free = record.heir in (0, spare) or self._replaced.get(name) is not None
             if due and free and replaceable(name):
-                record.heir, self._replaced[name] = spare, None
-                self._records.write(f"broker/{name}", record)
+                self.appoint_heir(name, spare)
                 return record.card
         return None
+
+    def appoint_heir(self, name: str, spare: int) -> None:
+        self.known[name].heir, self._replaced[name] = spare, None
+        self._records.write(f"broker/{name}", self.known[name])
 
     @property
     def has_vacancies(self) -> bool:

@@ -14,11 +14,12 @@ from gridlink.cluster.generations import Generations
 from gridlink.cluster.hangs import Hangs
 from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.missing_machines import MissingMachines
 from gridlink.cluster.outcomes import Outcomes
 from gridlink.cluster.policy import table
 from gridlink.cluster.policy.exits import LEAST_PATIENCE
 from gridlink.cluster.policy.facts import Facts, Survey
-from gridlink.cluster.policy.turn import Act
+from gridlink.cluster.policy.turn import Act, Replace
 from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
@@ -43,6 +44,7 @@ class JobSupervision:
         collector: WaitCollector,
         outcomes: Outcomes,
         generations: Generations,
+        machines: MissingMachines,
     ) -> None:
         self._view, self._records, self._brokers, self._registry = view, records, brokers, registry
         self._collector, self._outcomes, self._generations = collector, outcomes, generations
@@ -54,7 +56,7 @@ class JobSupervision:
         """Each as it was last reported, and since when it has been so."""
         self._commit: tuple[float | None, int] = None, 0
         """When the batch that is being committed left, and the ticks that it has taken."""
-        self._hangs = Hangs(view, registry)
+        self._hangs, self._machines = Hangs(view, registry), machines
         collector.mind_roots = self._mind_roots
 
     def tick(self) -> None:
@@ -90,7 +92,7 @@ class JobSupervision:
         return all(
             name in specs
             and (rank is None or 0 <= rank < specs[name].ranks)
-            and len(homes) in (0, specs[name].ranks if rank is None else 1)
+            and not 0 < len(homes) < (specs[name].ranks if rank is None else 1)
             and machines.issuperset(homes)
             for (name, rank), homes in report.homes
         )
@@ -104,6 +106,7 @@ class JobSupervision:
             return True
         restarts = not self._record.is_starting_over and self._has_pending()
         has_trouble = bool(self._registry.missing() or self._hangs.found)
+        has_trouble |= self._machines.needs_survey(self._record)
         return restarts or has_trouble or self._hangs.is_look_due(self._now)
 
     def _has_pending(self) -> bool:
@@ -138,9 +141,10 @@ class JobSupervision:
         if request.number < self._heard:
             return None
         self._heard, self._heard_at = request.number, self._now
-        for component, lives in report.closes.items():
-            self._registry.note_meant_closes(component, lives)
-        facts = self._facts(report, survey)
+        facts = self._facts(record, report, survey)
+        for task in record.tasks:  # A close may be a model's answer to its machine's shutdown.
+            if task.component in report.closes and not facts.is_in_doubt(task):
+                self._registry.note_meant_closes(task.component, report.closes[task.component])
         for act in table.decide(record, facts):
             if isinstance(reply := self._carry_out(act), m.Failed):
                 record.outcome = record.outcome or Outcome(FAILED, error=reply.failure)
@@ -148,6 +152,7 @@ class JobSupervision:
             record.version, record.heard, record.now = record.version + 1, self._heard, self._now
             self._records.write(_KEY, record)
         orders = self._orders(record, facts, request.said_count)
+        orders.is_settled &= not self._machines.needs_survey(record)
         self._records.after(partial(send, m.SuperviseReply(request.ticket, orders)))
 
     def _has_outlived_its_run(self, request: m.Supervise) -> bool:
@@ -157,7 +162,7 @@ class JobSupervision:
             return False
         return record.fence < run.fence and run.fenced_by == "down"
 
-    def _facts(self, report: Report, survey: Survey | None) -> Facts:
+    def _facts(self, record: JobRecord, report: Report, survey: Survey | None) -> Facts:
         exits = {each.task: each for each in report.processes if each.exit}
         known = {key: at for key, (each, at) in self._exits.items() if exits.get(key) == each}
         self._exits = {key: (each, known.get(key, self._now)) for key, each in exits.items()}
@@ -170,12 +175,18 @@ class JobSupervision:
             survey=survey,
             spared=self._registry.spared,
             is_replayable=self._generations.is_replayable(),
+            losses=self._machines.look(report, record, survey, self._now),
         )
 
     def _carry_out(self, act: Act) -> m.Reply | None:
         if isinstance(act, m.RollBack):
             self._generations.roll_back(act.generation)
             return None
+        if isinstance(act, Replace):
+            self._brokers.appoint_heir(*act)
+            return None
+        if isinstance(act, m.Restart):
+            return self._registry.restart(act)
         if isinstance(act, m.Detach):
             return self._registry.detach(act)
         return self._registry.hear_supervisor(act)
@@ -184,13 +195,19 @@ class JobSupervision:
         """A copy, since the record may have changed again by the time that it is committed."""
         lingers = any(t.state == "pending" and t.key in facts.processes for t in record.tasks)
         unsaid = min(record.said_count - said_count, len(record.said))
+        losses = facts.losses
+        absent = {broker.card.life for broker in losses.absent}
         return Orders(
             version=record.version,
             tasks=[replace(task) for task in record.tasks],
             heirs=dict(record.heirs),
+            broker_moves=[move for move in record.broker_moves.values() if move.life in absent],
+            absent=[broker.card for broker in losses.absent],
+            missing=list(losses.missing),
+            ending=list(losses.ending),
             is_rewinding=record.is_starting_over
             and (record.rewind_from is not None or self._view.run.fenced_by == "rewind"),
-            rewind_from=None if lingers else record.rewind_from,
+            rewind_from=None if lingers or losses.holds_up_a_shard else record.rewind_from,
             said=record.said[len(record.said) - unsaid :],
             said_count=record.said_count,
             is_settled=not (self._has_pending() or any(map(facts.exit, record.tasks))),

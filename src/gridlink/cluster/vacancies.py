@@ -1,11 +1,7 @@
 """What supervisors are told of the machines that are missing, and which of them a spare gets.
 
 A silence is only reported. A spare gets a name, which ends that broker's life, once the broker has
-no shard's last copy. A spare that takes the broker's disk can have the name in three more cases:
-
-- The broker is known to be dead.
-- Its disk has every put, and it can acknowledge no more, since the shard's other holder has ended.
-- The spare rewinds the run, as it must while two silent holders may still acknowledge puts.
+no shard's last copy. A Slurm job's spares follow `policy/machines.py` instead.
 """
 
 from gridlink.cluster.diagnosis.status import is_unfinished, reached
@@ -16,7 +12,6 @@ from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.shares import ranks_of_share
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo
-from gridlink.wire.records import Placement
 
 _VACANT = 0.1
 """The share of `timeouts.lost` for which a spare waits, if the broker's machine may still be up."""
@@ -70,13 +65,11 @@ class Vacancies:
         view, brokers = self._view, self._brokers
 
         def replaceable(name: str) -> bool:
-            is_overdue = brokers.known[name].card.life in offer.overdue
-            return self._loses_nothing(name, offer) or (is_overdue and offer.rewinds)
+            return self._can_restart(brokers.known[name].card) and can_replace(view, brokers, name)
 
         patience = view.spec.lost * _VACANT
         if card := brokers.vacancy(offer.spare, view.run.generation, patience, replaceable):
-            needs_rewind = not self._loses_nothing(card.name, offer)
-            return m.SpareAssignment(offer.ticket, card.name, card.share, needs_rewind=needs_rewind)
+            return m.SpareAssignment(offer.ticket, card.name, card.share)
         for share in self._unclaimed(offer):
             earlier = (r.card for r in brokers.known.values() if not r.draining)
             name = next((card.name for card in earlier if card.share == share), "")
@@ -85,25 +78,8 @@ class Vacancies:
                 return m.SpareAssignment(offer.ticket, name, share, unstarted=True)
         return None
 
-    def _loses_nothing(self, name: str, offer: m.OfferSpare) -> bool:
-        """Whether this spare can replace the broker without losing a put that could be kept."""
-        brokers, card = self._brokers, self._brokers.known[name].card
-
-        def is_final_on_disk(placement: Placement) -> bool:
-            has_ended = (brokers.gone(h) or h.life in offer.dead for h in placement.complete)
-            return placement.synced and any(has_ended)
-
-        if card.life in offer.dead:
-            return True
-        if card.life in offer.overdue:
-            return can_replace(self._view, brokers, name, is_final_on_disk)
-        return self._can_restart(card) and can_replace(self._view, brokers, name)
-
     def _can_restart(self, card: BrokerInfo) -> bool:
-        """A shard keeps the name of its ranks' first machine, so it does not say who runs there.
-
-        Slurm's supervisor places the ranks itself, and knows.
-        """
+        """A shard keeps the name of its ranks' first machine, so it does not say who runs there."""
         if not (self._apart and card.machines):
             return self._registry.replaceable(card.name)
         run, index = self._view.spec, int(card.share.partition("/")[0])

@@ -78,6 +78,10 @@ class Launcher(ABC):
     def machines(self) -> list[Machine]:
         return [Machine(_HERE)]
 
+    def absent_lives(self) -> tuple[list[int], list[int]]:
+        """As `Report.ended_lives` and `Report.unlocked_lives`."""
+        return [], []
+
     def homes(self, task: Task) -> list[str]:
         """The machine on which each of its ranks first starts."""
         return [_HERE] * len(self.ranks([task])[task.component])
@@ -91,7 +95,7 @@ class Launcher(ABC):
         return {task.key: task for task in self.tasks()}
 
     def obey(self, orders: Orders) -> None:  # noqa: B027
-        """Do what the orders ask besides starting and ending tasks. They may be the last again."""
+        """Do what the orders ask besides starting and ending tasks."""
 
     def await_folder(self) -> None:  # noqa: B027
         """Wait for any locks that an earlier job's dead machines have left."""
@@ -182,7 +186,7 @@ class Launcher(ABC):
         return None
 
     def look_for_losses(self) -> None:  # noqa: B027
-        """Find out whether a task that has just ended did so with its node. Raises if it cannot."""
+        """Find out whether a task that has just ended did so with its node."""
 
     def is_in_doubt(self, task: Task) -> bool:
         """Whether one of its machines may be going down, which would explain any exit."""

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.report import Failure
 
 TaskKey = tuple[str, int | None]
@@ -32,7 +33,8 @@ class TaskRecord(Struct, array_like=True):
     component: str
     rank: int | None
     machines: list[str]
-    """The machine of each of its ranks. It is empty if a scheduler places them."""
+    """The machine of each of its ranks, and of any that an OASIS model starts and that never join.
+    It is empty if a scheduler places them."""
     state: TaskState = "pending"
     start: int = 0
     """It rises each time that the task is started. What an earlier start reports is ignored."""
@@ -40,6 +42,8 @@ class TaskRecord(Struct, array_like=True):
     """Those since its component's last checkpoint."""
     is_awaited: bool = False
     """Its command has ended, and the log has said that its rank may yet join."""
+    is_doomed: bool = False
+    """Its last start has lost a machine, so its command may never end in good order."""
 
     @property
     def key(self) -> TaskKey:
@@ -91,6 +95,15 @@ class Outcome(Struct, frozen=True):
     """The root cause, if the coordinator has found it itself."""
 
 
+class BrokerMove(Struct, frozen=True):
+    """One life of a broker is written off, and an heir is to take its name and its disk."""
+
+    broker: str
+    life: int
+    machine: str
+    at: float
+
+
 class JobTerms(Struct, frozen=True):
     """What a job's command line and its OASIS models ask of the policy."""
 
@@ -117,6 +130,12 @@ class JobRecord(Struct, kw_only=True):
     history: int = 0
     heirs: dict[str, str] = {}
     """By machine, where its ranks go when they next start."""
+    broker_moves: dict[str, BrokerMove] = {}
+    """The last of each broker."""
+    planned_memory: dict[str, int] = {}
+    """The bytes that a machine needs, once the ranks that have doubled up on it have grown."""
+    named: list[str] = []
+    """The missing machines that the log has named."""
     rewind_from: int | None = None
     """The history that is to be abandoned. No task starts until it has been."""
     is_starting_over: bool = False
@@ -170,12 +189,34 @@ class Process(Struct, frozen=True, array_like=True):
     """It is a viewer whose inputs have ended, and which may outlive the job."""
 
 
+class Memory(Struct, frozen=True):
+    used: int
+    """The most bytes that the user's processes have had on a machine."""
+    limit: int
+    """How many they could have."""
+
+
 class Machine(Struct, frozen=True):
     name: str
     kind: str = ""
     """Only a machine of the same kind can take its place."""
     is_in_doubt: bool = False
     """It may be going down, which would explain any exit. No task starts on it meanwhile."""
+    share: str | None = None
+    """As on its brokers' cards. With None, it is never taken for missing."""
+    room: int | None = None
+    """For how many ranks it has processors, if that is limited."""
+    is_dead: bool = False
+    """The scheduler has taken it from the job."""
+    is_restarting: bool = False
+    """Its brokers were lost with another machine, and are being started again in place."""
+    memory: Memory | None = None
+    """Without it, no ranks double up on this machine, or from it."""
+
+    @property
+    def is_first(self) -> bool:
+        """Whether it has the launcher and the only seed, and so cannot be replaced."""
+        return self.share == ""
 
 
 class Report(Struct, kw_only=True):
@@ -191,6 +232,10 @@ class Report(Struct, kw_only=True):
     processes: list[Process]
     closes: dict[str, dict[int, int]] = {}
     """By component and rank, the lives that closed and ended well, while their command runs."""
+    ended_lives: list[int] = []
+    """Those of the absent brokers that have noted their own ends."""
+    unlocked_lives: list[int] = []
+    """Those whose locks are free."""
 
 
 class Orders(Struct, kw_only=True):
@@ -199,6 +244,13 @@ class Orders(Struct, kw_only=True):
     version: int
     tasks: list[TaskRecord]
     heirs: dict[str, str]
+    broker_moves: list[BrokerMove]
+    """Those whose heirs have yet to serve."""
+    absent: list[BrokerInfo]
+    missing: list[str]
+    """The machines that have no broker."""
+    ending: list[str]
+    """Those whose brokers have had SIGTERM."""
     is_rewinding: bool
     """The tasks that are no longer wanted are being ended for a rewind."""
     rewind_from: int | None

@@ -1,11 +1,12 @@
 """What the coordinator knows of a job at one instant. The policy only reads it."""
 
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire import messages as m
+from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.job import Exit, Machine, Process, TaskKey, TaskRecord
 from gridlink.wire.status import Status
 
@@ -33,6 +34,48 @@ class Survey:
 
 
 @dataclass(frozen=True)
+class MissingMachine:
+    silence: float
+    """The seconds since it had a broker, or since one of its ranks made a call."""
+    is_dead: bool
+    replay: Mapping[str, float]
+    """By component, the seconds that it had worked since its checkpoint when the silence began."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class AbsentBroker:
+    card: BrokerInfo
+    machine: str
+    silence: float
+    is_needed: bool
+    """Some shard stands still for want of it."""
+    is_dead: bool
+    is_overdue: bool
+    """It is dead, its lock is free, or it has been silent for `timeouts.lost`."""
+    loses_nothing: bool
+    """An heir with its disk would have every put that it has acknowledged, or may yet."""
+
+
+@dataclass(frozen=True)
+class Losses:
+    missing: Mapping[str, MissingMachine] = field(default_factory=dict)
+    ending: Sequence[str] = ()
+    """The machines whose brokers have had SIGTERM. Their ranks may have had it too."""
+    absent: Sequence[AbsentBroker] = ()
+    since_return: float = 0.0
+    """The seconds since a machine last came back."""
+    is_unnoticed: bool = False
+    """A dead machine's broker has yet to be missed. Others may have died with it."""
+
+    @property
+    def holds_up_a_shard(self) -> bool:
+        return self.is_unnoticed or any(broker.is_needed for broker in self.absent)
+
+    def troubles(self, machine: str) -> bool:
+        return machine in self.missing or machine in self.ending
+
+
+@dataclass(frozen=True)
 class Facts:
     now: float
     view: ClusterMetadata
@@ -46,6 +89,7 @@ class Facts:
     """The ranks that such a request would leave alone, since they have left the run."""
     is_replayable: bool
     """Some steps are lost, and a `RollBack` would have them put again."""
+    losses: Losses
 
     def process(self, task: TaskRecord) -> Process | None:
         """That of its present start, if it is to have one."""
@@ -61,4 +105,7 @@ class Facts:
 
     def is_in_doubt(self, task: TaskRecord) -> bool:
         """Whether one of its machines may be going down. An unplaced task may be on any."""
-        return any(self.machines[name].is_in_doubt for name in task.machines or self.machines)
+        return any(map(self.doubts, set(task.machines or self.machines)))
+
+    def doubts(self, machine: str) -> bool:
+        return self.machines[machine].is_in_doubt or self.losses.troubles(machine)

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from gridlink.cluster.policy import exits
+from gridlink.cluster.policy import exits, machines
 from gridlink.cluster.policy.diagnosis import Diagnosis, diagnose
 from gridlink.cluster.policy.turn import Turn
 from gridlink.wire import messages as m
@@ -30,6 +30,8 @@ class _Failure(NamedTuple):
 
 def mind_failures(turn: Turn) -> None:
     """A task's own failure is taken before those that followed from it."""
+    if machines.may_explain_failures(turn):
+        return
     failures = sorted(_failures(turn), key=lambda each: bool(each.ending.complaint))
     for failure in failures:
         if not failure.ending.complaint:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from itertools import groupby
 
-from gridlink.cluster.policy import exits, failures
+from gridlink.cluster.policy import exits, failures, machines
 from gridlink.cluster.policy.facts import Facts
 from gridlink.cluster.policy.false_ends import FalseEnds
 from gridlink.cluster.policy.turn import Act, Turn
@@ -111,6 +111,8 @@ def start_pending(turn: Turn) -> None:
     record, facts = turn.record, turn.facts
     if record.rewind_from is not None or not (record.is_starting_over or turn.has_fresh_survey):
         return
+    if facts.losses.holds_up_a_shard:
+        return
     pending = turn.tasks_in("pending")
     for task in pending:
         task.machines = [*map(turn.heir_of, task.machines)]
@@ -128,6 +130,7 @@ def start_pending(turn: Turn) -> None:
 RULES: tuple[Callable[[Turn], None], ...] = (
     follow_fence,
     follow_checkpoints,
+    machines.mind_machines,
     recall_misled_readers,
     failures.mind_failures,
     exits.finish_tasks,

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 from gridlink.cluster.policy.facts import Facts
 from gridlink.config.spec import ComponentSpec
@@ -17,7 +18,15 @@ from gridlink.wire.job import (
 )
 from gridlink.wire.report import Failure
 
-Act = m.Relaunch | m.Exited | m.Detach | m.RollBack
+
+class Replace(NamedTuple):
+    """This broker is to have an heir, so it must be given no more shards if it returns."""
+
+    broker: str
+    job: int
+
+
+Act = m.Relaunch | m.Exited | m.Detach | m.RollBack | m.Restart | Replace
 """A change to the coordinator's other records. It is committed together with the job's."""
 _KEPT_LINES = 200
 
@@ -114,6 +123,7 @@ class Turn:
         self._replace(tasks)
         for task in (each for each in tasks if each.state == "pending"):
             task.state, task.start, task.is_awaited = "started", task.start + 1, False
+            task.is_doomed = False
 
     def _replace(
         self, tasks: list[TaskRecord], failed: TaskRecord | None = None, job: bool = False
@@ -161,9 +171,17 @@ class Turn:
         """A machine of its kind that has no ranks, is to get none, and has not been avoided."""
         homes = {home for task in self.record.tasks for home in task.machines}
         taken = {*homes, *self.record.heirs, *self.record.heirs.values()}
-        kind = self.facts.machines[machine].kind
-        free = (each for each in self.facts.machines.values() if each.name not in taken)
-        return next((e.name for e in free if e.kind == kind and not e.is_in_doubt), None)
+        free = [name for name in self.facts.machines if name not in taken]
+        free.sort(key=lambda name: self.facts.machines[name].is_first)
+        fit = (name for name in free if not self.facts.losses.troubles(name))
+        return next((name for name in fit if self.has_room(name, machine)), None)
+
+    def has_room(self, spare: str, machine: str) -> bool:
+        """Whether the spare is of the machine's kind, and has processors for its ranks."""
+        own, other = self.facts.machines[spare], self.facts.machines[machine]
+        homes = (home for task in self.record.tasks for home in task.machines)
+        ranks = sum(machine in (home, self.heir_of(home)) for home in homes)
+        return own.kind == other.kind and (own.room is None or own.room >= ranks)
 
     def can_leave(self, machine: str) -> bool:
         return bool(machine and (machine in self.record.heirs or self.spare_for(machine)))

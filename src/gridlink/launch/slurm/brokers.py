@@ -4,7 +4,7 @@ import math
 import re
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from itertools import pairwise
 
@@ -14,12 +14,15 @@ from gridlink.launch.crash_report import NO_STEP, MachineLost, RunFailed
 from gridlink.launch.slurm import node as slurm_node
 from gridlink.launch.slurm.job import Job, has_failed_by_itself, unreached
 from gridlink.util.logs import open_log, tail
-from gridlink.wire.folder import RunFolder
+from gridlink.wire.folder import BrokerInfo, RunFolder
+from gridlink.wire.job import BrokerMove, Orders
 
 _MOST_STEPS = 128
 """Beside the first node's. Each is an srun there, which listens on three ports."""
 _PARTING_SECONDS = 2.0
 _RETRY_SECONDS = 2.0
+_RESPITE = 20.0
+"""Seconds in which a new step's broker serves."""
 _FAILED_TASK = re.compile(r"srun: error: (\S+): tasks? (\d+)[\d,-]*: ")
 """srun tells of a task's end only in words. This gives the node, and the first that it names."""
 
@@ -60,8 +63,11 @@ class BrokerSteps:
         self._log, self._log_start = folder.log_file("srun.brokers"), 0
         self._sruns: list[_Srun] = []
         self._orders = slurm_node.Orders(nodes=len(job.nodes))
-        self.shared: list[set[str]] = []
+        self._shared: list[set[str]] = []
         """The nodes of each step that has several."""
+        self._moved: set[BrokerMove] = set()
+        self._respite: dict[str, float] = {}
+        """Until when a node that may only have lost its step is not given up."""
 
     def start_all(self, names: list[str], domains: list[str]) -> None:
         """Even with --no-kill, srun ends its whole step when one of its nodes has rebooted.
@@ -73,13 +79,13 @@ class BrokerSteps:
         self._orders = slurm_node.Orders(nodes=len(nodes), domains=domains)
         self._log_start = self._log.stat().st_size if self._log.exists() else 0
         self._sruns.clear()
-        self.shared.clear()
+        self._shared.clear()
         size = max(1, math.ceil((len(nodes) - 1) / _MOST_STEPS))
         for start, end in pairwise([0, *range(1, len(nodes), size), len(nodes)]):
             own = [name for at, name in enumerate(names) if start <= at % len(nodes) < end]
             self.start(nodes[start:end], own)
             if end - start > 1:
-                self.shared.append(set(nodes[start:end]))
+                self._shared.append(set(nodes[start:end]))
 
     def start(self, nodes: Sequence[str], names: list[str], **role: bool) -> None:
         place = self._job.nodes.index(nodes[0])
@@ -87,6 +93,34 @@ class BrokerSteps:
         words = str(self._folder.path), msgspec.json.encode(orders).decode()
         step = self._job.service(nodes, len(names), slurm_node.__name__, *words, as_one=False)
         self._sruns.append(_Srun(self._folder, step, names[0]))
+
+    def move(self, moves: list[BrokerMove]) -> None:
+        """Start each heir once."""
+        new = [move for move in moves if move not in self._moved]
+        self._moved.update(new)
+        for node in dict.fromkeys(move.machine for move in new):
+            self.start([node], [move.broker for move in new if move.machine == node], is_heir=True)
+
+    def mend_aborted(self, orders: Orders, removed: Collection[str], lost: float) -> None:
+        """Start the brokers of an aborted step again in place, each node's in a step of its own.
+
+        srun aborts a step when one of its nodes reboots, so the others may well be sound.
+        """
+        moved, by_node = {move.life for move in self._moved}, dict[str, list[BrokerInfo]]()
+        for card in orders.absent:
+            by_node.setdefault(self.node_of(card), []).append(card)
+        for step in [step for step in self._shared if step <= {*orders.missing}]:
+            self._shared.remove(step)
+            for node in sorted(step.difference(removed)):
+                if names := [card.name for card in by_node.get(node, ()) if card.life not in moved]:
+                    self._respite[node] = time.monotonic() + min(_RESPITE, lost / 2)
+                    self.start([node], names, is_retry=True)
+
+    def is_restarting(self, node: str) -> bool:
+        return time.monotonic() < self._respite.get(node, 0)
+
+    def node_of(self, card: BrokerInfo) -> str:
+        return self._job.nodes[int(card.share.partition("/")[0] or 0)]
 
     def require_all(self) -> None:
         """Raise if any broker's task has ended. It is for the job's start."""

@@ -46,6 +46,11 @@ class Orders(Struct, kw_only=True):
     """Whether its node may be lost, or only its last step."""
 
 
+def share_of(place: int, nodes: int) -> str:
+    """What the cards of a node's brokers have in common. The first node's have none."""
+    return f"{place}/{nodes}" if place else ""
+
+
 def keep_broker(folder: RunFolder, orders: Orders) -> None:
     folder.outwait_outages()
     task = int(os.environ["SLURM_PROCID"])
@@ -63,7 +68,7 @@ def keep_broker(folder: RunFolder, orders: Orders) -> None:
         advertise=address_facing(first_node, port) if node else first_node,
         seed=0 if is_seed else None,
         shared_host=True,
-        share=f"{node}/{orders.nodes}" if node else "",
+        share=share_of(node, orders.nodes),
         domain=orders.domains[node] if orders.domains else "",
         grace=_GRACE,
         is_heir=orders.is_heir,

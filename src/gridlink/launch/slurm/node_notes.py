@@ -7,17 +7,10 @@ from pathlib import Path
 
 import msgspec
 import psutil
-from msgspec import Struct
 
 from gridlink.util.durable import write_whole
 from gridlink.wire.folder import RunFolder
-
-
-class Memory(Struct):
-    used: int
-    """The most bytes that the user's processes have had on the node."""
-    limit: int
-    """How many they could have."""
+from gridlink.wire.job import Memory
 
 
 def measure_memory() -> Memory:

@@ -1,4 +1,4 @@
-"""The job step of each component: which nodes it has, and where it goes when one is lost."""
+"""The job step of each component: which nodes it has, and how it is started."""
 
 import os
 import re
@@ -44,10 +44,15 @@ class ComponentSteps:
         self._placed = not counted
         self.tasks = {name: self._task(name) for name in self._specs}
 
-    def running_on(self, node: str) -> list[str]:
-        """Where Slurm places the ranks, any component may be."""
-        running = (name for name, task in self.tasks.items() if not task.finished)
-        return [name for name in running if not self._placed or node in self._layout[name]]
+    def homes(self, component: str) -> list[str]:
+        """The node of each of its ranks, or none if Slurm places them."""
+        return self._layout[component] if self._placed else []
+
+    def move(self, homes: Layout) -> None:
+        """Have each component's next start use these nodes."""
+        if self._placed and homes != self._layout:
+            self._layout = homes
+            self._renew()
 
     def seats(self) -> Counter[str]:
         """How many ranks each node has."""
@@ -56,40 +61,17 @@ class ComponentSteps:
     def has_gpus(self, group: Group) -> bool:
         return self._has_gpus(group, "node") or self._has_gpus(group, "task")
 
-    def why_fixed(self, struck: list[str]) -> str:
-        """Why these components cannot begin again on other nodes, if they cannot."""
-        for name in struck:
-            if not self._specs[name].can_restart:
-                return f"{name} has no checkpoint_every"
-        return "" if self._placed else "Slurm places the ranks"
-
-    def alike(self, node: str, others: list[str]) -> list[str]:
-        """Those that could run its ranks, which stay in their group."""
-        return [other for other in others if self._job.group_of[other] == self._job.group_of[node]]
-
-    def spare_for(self, node: str, others: list[str]) -> str:
-        seats, job = self.seats(), self._job
-        free = (other for other in self.alike(node, others) if not seats[other])
-        return next((other for other in free if job.room(other) >= seats[node]), "")
-
-    def move(self, node: str, heir: str, struck: list[str]) -> None:
-        """The struck components' steps are doomed. A finished one may yet begin again too."""
-        for name, hosts in self._layout.items():
-            self._layout[name] = [heir if host == node else host for host in hosts]
-        self._renew(struck)
-
     def lay_out_again(self, spares: int) -> None:
         """Before any has started, on the nodes that the job has left."""
         self._layout = self._lay_out(spares)
         if self._placed and (counted := self._why_slurm_places()):
             raise ConfigError(f"On the other nodes, {counted}.")
-        self._renew(list(self.tasks))
+        self._renew()
 
-    def _renew(self, doomed: list[str]) -> None:
+    def _renew(self) -> None:
         for name, task in self.tasks.items():
             moved = self._task(name)
             task.argv, task.variables, task.files = moved.argv, moved.variables, moved.files
-            task.doomed |= name in doomed
 
     def _group_named_by(self, component: str) -> Group:
         number, groups = self._specs[component].het_group or 0, self._job.groups

@@ -99,7 +99,6 @@ class Follower(Job):
         launcher.reached = max(orders.reached, launcher.reached or 0)
         if orders.outcome:
             raise self._error(orders.outcome)
-        launcher.obey(orders)
         finished = {each.key for each in orders.tasks if each.state in ("finished", "dropped")}
         for component, rank in finished - self._finished:
             if rank in (0, None):
@@ -109,12 +108,20 @@ class Follower(Job):
     def _error(self, outcome: Outcome) -> Exception:
         if outcome.error:
             return outcome.error.error()
+        if outcome.status == NEXT_JOB and not outcome.crash:
+            return self._leaving(outcome.reason)
         error = RunFailed(outcome.reason)
         if cause := outcome.crash:
             known = self._ended.get((cause.task, cause.start))
             crash = known or _last_words(self._starts[cause.task].life)
             error = failure(replace(crash, verdict=cause.what, remedy=cause.remedy), outcome.reason)
         return MachineLost(str(error)) if outcome.status == NEXT_JOB else error
+
+    def obey(self, orders: Orders) -> None:
+        for order in orders.tasks:
+            if order.is_doomed and order.key in self._starts:
+                self._starts[order.key].life.task.doomed = True
+        self._launcher.obey(orders)
 
     def start(self, tasks: list[TaskRecord]) -> None:
         own = [self._launcher.task_for(order) for order in tasks]
@@ -150,6 +157,7 @@ class Follower(Job):
             meant = self._processes.meant_closes()
             self._closes = {task.component: lives for task, lives in meant.items()}
             self._next_closes = time.monotonic() + _CLOSES_REST
+        ended, unlocked = launcher.absent_lives()
         return Report(
             job=launcher.id,
             terms=self._terms,
@@ -160,11 +168,15 @@ class Follower(Job):
                 for key, each in self._starts.items()
             ],
             closes=self._closes,
+            ended_lives=ended,
+            unlocked_lives=unlocked,
         )
 
     def _collect(self) -> list[Crash]:
         crashes = []
-        for life, crash in self._processes.reap():
+        if reaped := self._processes.reap():
+            self._launcher.look_for_losses()
+        for life, crash in reaped:
             own = self._starts[life.task.key]
             ended = self._ended[own.order.key, own.order.start] = crash or _last_words(life)
             own.exit = exit_of(ended, life.output() if crash else ended.words, is_ok=not crash)

@@ -310,9 +310,13 @@ class Job(ABC):
 
     def _must_leave(self, failing: bool = False) -> bool:
         if reason := self._launcher.why_leave(failing):
-            outlook = "" if self._launcher.must_close else " The next job can resume."
-            log.warning("Stopping %s.%s", reason, outlook)
+            self._leaving(f"Stopping {reason}.")
         return bool(reason)
+
+    def _leaving(self, words: str) -> Leaving:
+        """Log why the run is left to the next job, and give the exception that does so."""
+        log.warning("%s%s", words, "" if self._launcher.must_close else " The next job can resume.")
+        return Leaving(OUT_OF_TIME)
 
     def _ask(self, question: Callable[[], T]) -> T:
         """For as long as a rank with all its restarts would try to join."""

@@ -31,6 +31,9 @@ class Runner(Protocol):
     def signal(self, processes: list[Process], orders: Orders) -> None:
         """End these, if they still run. Each leaves the reports once it is gone."""
 
+    def obey(self, orders: Orders) -> None:
+        """Do what new orders ask besides starting and ending tasks. It comes before both."""
+
     def report(self) -> Report: ...
 
 
@@ -64,6 +67,7 @@ class Loop:
         self.orders = orders
         for level, line in orders.said:
             log.log(level, "%s", line)
+        self._runner.obey(orders)
         if not orders.outcome:
             self._obey(orders, report)
 
@@ -73,9 +77,14 @@ class Loop:
         if unwanted := [each for key, each in kept.items() if key not in wanted]:
             self._runner.signal(unwanted, orders)
         if orders.rewind_from is not None:
-            self._insist(partial(admin.rewind, self._folder, None, orders.rewind_from))
+            self._insist(partial(self._rewind, orders.rewind_from))
         if new := [each for key, each in wanted.items() if key not in kept]:
             self._runner.start(new)
+
+    def _rewind(self, history: int) -> None:
+        """If a machine is lost meanwhile, only another report can have it replaced."""
+        with suppress(Timeout, PeerLost, PeerStalled):
+            admin.rewind(self._folder, None, history)
 
     def _is_due(self, report: Report) -> bool:
         """News goes at once. While the policy waits, the rests grow, since each costs a survey."""

@@ -192,14 +192,8 @@ class OfferSpare(Request):
     """A spare machine asks whether it is needed. `Okay` means that it is not."""
 
     spare: int
-    dead: list[int] = []
-    """Lives that it knows to be over, and whose disks it would take."""
     unused: bool = False
     """Its folder has been in no run."""
-    overdue: list[int] = []
-    """Silent lives that it has stopped waiting for, and whose disks it would take. They may run."""
-    rewinds: bool = False
-    """It can rewind the run."""
 
 
 class SpareAssignment(Reply):
@@ -208,8 +202,6 @@ class SpareAssignment(Reply):
     share: str
     unstarted: bool = False
     """The machine never came to this job."""
-    needs_rewind: bool = False
-    """The broker may still be acknowledging puts, so its replacement must rewind the run."""
 
 
 class Absence(Struct, frozen=True, kw_only=True):
