@@ -3,6 +3,7 @@
 The ocean is on m3 and m4, the air on m1 and m2, and the archive on m0. Those from m5 on are spares.
 """
 
+from math import ceil
 from random import Random
 from unittest.mock import patch
 
@@ -32,7 +33,7 @@ class NodeLauncher(launching.Launcher):
         """Machines, and lives."""
         self.places = {}
         """The machines of the brokers that have moved."""
-        self._moved = set()
+        self._moved, self.deadline = set(), None
         world.machine = lambda name: self.places.get(name, f"m{name[1:]}")
 
     def obey(self, orders):
@@ -49,12 +50,14 @@ class NodeLauncher(launching.Launcher):
             Machine(name, share=_share(name), is_dead=name in self.dead, memory=self._memory)
             for name in self._names
         ]
-        return replace(super().report(), machines=machines, unlocked_lives=sorted(self.unlocked))
+        left = self.deadline and ceil(self.deadline - self._world.clock.now)
+        unlocked = sorted(self.unlocked)
+        return replace(super().report(), machines=machines, unlocked_lives=unlocked, time_left=left)
 
 
 def job(story, *, spares=1, recover_together=False, memory=None, seed=0, pace=0.02, **settings):
-    """`settings` are the run's, but for the ocean's `checkpoint_every`."""
-    every = settings.pop("checkpoint_every", 4)
+    """`settings` are the run's, but for `steps` and the ocean's `checkpoint_every`."""
+    every, steps = settings.pop("checkpoint_every", 4), settings.pop("steps", 14)
     components = {
         "ocean": component(2, "air", checkpoint_every=4, lag=1),
         "air": component(2, "ocean", checkpoint_every=4),
@@ -62,7 +65,7 @@ def job(story, *, spares=1, recover_together=False, memory=None, seed=0, pace=0.
     }
     homes = {OCEAN: "b3", OTHER: "b4", AIR: "b1", ("air", 1): "b2", ARCHIVE: "b0"}
     run = RunSpec(components=components, stalled=10 * LOST, lost=LOST, **settings)
-    scenario = Scenario(run, homes, brokers=5, steps=14, pace=pace)
+    scenario = Scenario(run, homes, brokers=5, steps=steps, pace=pace)
     if recover_together:
         scenario = together.recovering_together(scenario, Random(0))
     world = launching.launched(scenario, seed, spares=spares)

@@ -1,4 +1,4 @@
-"""The policy's rows on machines that are silent or dead."""
+"""The policy's rows on machines that are silent or dead, and on a job's time limit."""
 
 from random import Random
 
@@ -222,3 +222,25 @@ def test_it_would_if_no_spare_were_used(monkeypatch):
     monkeypatch.setattr(machines, "_find_heir", lambda *_, **__: False)
     with pytest.raises(Breach, match="no spare can replace"):
         job(lambda world: (after(world, OTHER, "put", 2), lose(world, "m4")))
+
+
+@pytest.mark.parametrize(("seconds", "cut"), [(105, 8), (145, 12)])
+def test_a_job_stops_at_the_last_cut_that_fits_its_time(seconds, cut):
+    """A step takes 10 s, so there is a cut every 40 s."""
+
+    def story(world):
+        world.is_doomed, world.launcher.deadline = True, seconds
+        world.ailments.append(lambda rank, time: sleep(max(0, 10 * time - world.clock.now)))
+
+    world = job(story, steps=20)
+    outcome = world.launcher.outcome
+    assert outcome.status == 75 and f"Stopping at t={cut}," in outcome.reason
+    assert world.clock.now < 10 * cut + 5
+
+
+def test_a_job_that_fits_its_time_is_not_stopped():
+    def story(world):
+        world.launcher.deadline = 215
+        world.ailments.append(lambda rank, time: sleep(max(0, 10 * time - world.clock.now)))
+
+    assert job(story, steps=20).launcher.status == 0

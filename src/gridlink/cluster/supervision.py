@@ -16,6 +16,7 @@ from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.missing_machines import MissingMachines
 from gridlink.cluster.outcomes import Outcomes
+from gridlink.cluster.pace import Pace
 from gridlink.cluster.policy import table
 from gridlink.cluster.policy.exits import LEAST_PATIENCE
 from gridlink.cluster.policy.facts import Facts, Survey
@@ -57,6 +58,7 @@ class JobSupervision:
         self._commit: tuple[float | None, int] = None, 0
         """When the batch that is being committed left, and the ticks that it has taken."""
         self._hangs, self._machines = Hangs(view, registry), machines
+        self._pace = Pace(view)
         collector.mind_roots = self._mind_roots
 
     def tick(self) -> None:
@@ -176,6 +178,8 @@ class JobSupervision:
             spared=self._registry.spared,
             is_replayable=self._generations.is_replayable(),
             losses=self._machines.look(report, record, survey, self._now),
+            time_left=report.time_left,
+            next_cut_needs=self._pace.next_cut_needs(self._now) if report.time_left else 0.0,
         )
 
     def _carry_out(self, act: Act) -> m.Reply | None:

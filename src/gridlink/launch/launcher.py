@@ -82,6 +82,10 @@ class Launcher(ABC):
         """As `Report.ended_lives` and `Report.unlocked_lives`."""
         return [], []
 
+    def time_left(self) -> float | None:
+        """As in `Report`."""
+        return None
+
     def homes(self, task: Task) -> list[str]:
         """The machine on which each of its ranks first starts."""
         return [_HERE] * len(self.ranks([task])[task.component])

@@ -236,6 +236,8 @@ class Report(Struct, kw_only=True):
     """Those of the absent brokers that have noted their own ends."""
     unlocked_lives: list[int] = []
     """Those whose locks are free."""
+    time_left: float | None = None
+    """The seconds until the launcher must stop the job, if it has a limit."""
 
 
 class Orders(Struct, kw_only=True):

@@ -90,6 +90,9 @@ class Facts:
     is_replayable: bool
     """Some steps are lost, and a `RollBack` would have them put again."""
     losses: Losses
+    time_left: float | None
+    next_cut_needs: float
+    """Seconds, at the best pace of this job. It is 0 unless a cut has just been made."""
 
     def process(self, task: TaskRecord) -> Process | None:
         """That of its present start, if it is to have one."""

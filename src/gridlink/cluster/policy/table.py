@@ -9,7 +9,7 @@ from gridlink.cluster.policy.false_ends import FalseEnds
 from gridlink.cluster.policy.turn import Act, Turn
 from gridlink.cluster.rewinding import time_text
 from gridlink.config.cuts import ending_at
-from gridlink.wire.job import FAILED, ComponentTries, JobRecord, Report, TaskRecord
+from gridlink.wire.job import FAILED, NEXT_JOB, ComponentTries, JobRecord, Report, TaskRecord
 from gridlink.wire.records import POWER_CUT
 
 
@@ -103,6 +103,16 @@ def recall_misled_readers(turn: Turn) -> None:
                 turn.stop(tasks)
 
 
+def mind_time_limit(turn: Turn) -> None:
+    """Work past the last cut that fits would only be done again, by the next job."""
+    facts, tasks = turn.facts, turn.tasks_in("pending", "started")
+    is_too_long = facts.time_left is not None and 0 < facts.time_left < facts.next_cut_needs
+    can_resume = not turn.record.terms.must_close and all(turn.spec(t).can_restart for t in tasks)
+    if is_too_long and can_resume and turn.at_work():
+        cut = time_text(facts.view.last_cut())
+        turn.end(NEXT_JOB, f"Stopping at {cut}, since the next cut would not fit the time limit.")
+
+
 def start_pending(turn: Turn) -> None:
     """A component's tasks start together, once their last processes are gone.
 
@@ -134,5 +144,6 @@ RULES: tuple[Callable[[Turn], None], ...] = (
     recall_misled_readers,
     failures.mind_failures,
     exits.finish_tasks,
+    mind_time_limit,
     start_pending,
 )

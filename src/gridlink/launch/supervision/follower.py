@@ -170,6 +170,7 @@ class Follower(Job):
             closes=self._closes,
             ended_lives=ended,
             unlocked_lives=unlocked,
+            time_left=launcher.time_left(),
         )
 
     def _collect(self) -> list[Crash]:
