@@ -6,6 +6,7 @@ import pytest
 
 from gridlink.cluster.missing_machines import MissingMachines
 from gridlink.cluster.policy import machines
+from gridlink.wire.job import Exit
 from tests.simulator import faults
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.launching import crash, once
@@ -115,6 +116,19 @@ def test_without_a_spare_ranks_double_up_where_the_memory_allows(memory, status)
     assert not status or "no other node has room" in world.launcher.outcome.reason
 
 
+def test_ranks_leave_the_machine_on_which_the_scheduler_cannot_start_them():
+    def story(world):
+        def fail(rank, _):
+            if rank.key == OCEAN and world.ranks[OTHER].machine == "m4":
+                rank.end_with(Exit(status=1, is_unlaunched=True, unreached=["m4"]))
+
+        world.ailments.append(fail)
+
+    world = job(story)
+    assert world.launcher.status == 0
+    assert (world.ranks[OCEAN].machine, world.ranks[OTHER].machine) == ("m3", "m5")
+
+
 def test_a_model_that_cannot_restart_leaves_the_run_to_the_next_job():
     def story(world):
         after(world, OTHER, "put", 2)
@@ -147,6 +161,7 @@ def test_a_crash_counts_only_once_no_missing_machine_could_explain_it():
         ("disk", 1, False, 0),
         ("auto", 1, False, 75),
         ("auto", 1, True, 0),
+        ("auto", 2, False, 0),
     ],
 )
 def test_a_silent_holders_disk_is_given_away_only_with_a_rewind_or_every_put(

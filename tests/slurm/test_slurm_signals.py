@@ -106,6 +106,7 @@ def test_a_siblings_crash_detaches_no_rank(start_run, submit):
 
 
 def test_a_crash_is_known_by_the_rank_that_failed_first(start_run, submit):
+    """A SIGTERM would use up all five restarts. A bug that repeats gets one more, on a spare."""
     keys = {"command": "ulimit -c 0; python ocean.py", "checkpoint_every": 10}
     run = start_run(model("ocean", 2, puts=True, **keys), up=False)
     ocean = """
@@ -118,7 +119,7 @@ def test_a_crash_is_known_by_the_rank_that_failed_first(start_run, submit):
     write(run, ocean=ocean)
     submit(run).result()
     assert "RunFailed: ocean was killed by SIGSEGV" in output(run), output(run)
-    assert len(notes(run, "ocean", 1)) == 2
+    assert len(notes(run, "ocean", 1)) == 3 and "takes its place" in output(run)
 
 
 def test_a_rank_that_ignores_sigterm_is_dead_before_its_next_life(start_run, submit):

@@ -48,9 +48,8 @@ class Vacancies:
 
     def complete(self, losses: m.Losses) -> m.Losses:
         view, brokers = self._view, self._brokers
-        live = [(broker, brokers.known[broker.holder.name]) for broker in brokers.live()]
-        losses.ending = [record.card for broker, record in live if broker.health.ending]
-        losses.working = view.run.waking or any(is_unfinished(view, each) for _, each in live)
+        live = [brokers.known[broker.holder.name] for broker in brokers.live()]
+        losses.working = view.run.waking or any(is_unfinished(view, each) for each in live)
         losses.missing, losses.unstarted = self._registry.missing(), self._unstarted()
         losses.reached = reached(view, brokers)
         return losses

@@ -100,6 +100,11 @@ class Crash:
         return f"{self.task} {self.what}"
 
 
+def unreached(words: str) -> set[str]:
+    """The nodes on which srun says that it could not start a step."""
+    return set(re.findall(r"Task launch for \S+ failed on node (\S+):", words))
+
+
 def exit_of(crash: Crash, output: str, is_ok: bool = False) -> Exit:
     """What the policy needs to know of it."""
     last_line = _OF_SLURM.sub("", crash.words).strip().rpartition("\n")[2]
@@ -113,6 +118,7 @@ def exit_of(crash: Crash, output: str, is_ok: bool = False) -> Exit:
         is_from_outside=crash.killer in _FROM_OUTSIDE,
         lacks_steps="DataLost: " in crash.words,
         is_unlaunched=crash.was_not_launched,
+        unreached=sorted(unreached(crash.words)),
         advice=crash.advice,
     )
 

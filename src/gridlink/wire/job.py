@@ -170,6 +170,8 @@ class Exit(Struct, frozen=True, kw_only=True):
     """Its output tells of `DataLost`."""
     is_unlaunched: bool = False
     """The scheduler did not start it, so the model is not at fault."""
+    unreached: list[str] = []
+    """The machines on which it says that it could not."""
     advice: str = ""
     noted: list[int] = []
     """Of a success, the ranks that have noted how they ended. Those have certainly joined."""

@@ -81,6 +81,8 @@ def _failure(
     signature = "" if is_blameless else f"{manner} {ending.status} {ending.last_line} {found.place}"
     index = 0 if task.rank is not None else found.rank if rank is None else rank
     machine = task.machines[index] if task.machines else ""
+    if ending.is_unlaunched:  # No rank is at fault, and a controller's absence is no machine's.
+        machine = next((each for each in ending.unreached if each in task.machines), "")
     crash = Crashed(task.key, task.start, what, remedy, signature, machine, turn.facts.now)
     return _Failure(task, crash, ending, found, needs_rewind)
 
@@ -93,7 +95,7 @@ def _handle(turn: Turn, failure: _Failure) -> None:
     elif not (reason := _why_starved(turn, failure) or _why_not_again(turn, failure)):
         _try_again(turn, failure)
     elif failure.ending.is_unlaunched and spec.can_restart:
-        turn.end(NEXT_JOB, f"srun could not reach a node to start {task_name(task.key)}.")
+        turn.end(NEXT_JOB, f"srun could not reach a node to start {task_name(task.key)}.", crash)
     elif not spec.optional:
         _give_up(turn, failure, reason)
     elif _holds_up_cut(turn, task):

@@ -10,9 +10,9 @@ from itertools import pairwise
 
 import msgspec
 
-from gridlink.launch.crash_report import NO_STEP, MachineLost, RunFailed
+from gridlink.launch.crash_report import NO_STEP, MachineLost, RunFailed, unreached
 from gridlink.launch.slurm import node as slurm_node
-from gridlink.launch.slurm.job import Job, has_failed_by_itself, unreached
+from gridlink.launch.slurm.job import Job, has_failed_by_itself
 from gridlink.util.logs import open_log, tail
 from gridlink.wire.folder import BrokerInfo, RunFolder
 from gridlink.wire.job import BrokerMove, Orders

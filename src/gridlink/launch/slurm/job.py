@@ -384,11 +384,6 @@ def unbind(task: Task) -> None:
     task.variables = {**task.variables, **UNBOUND, "SLURM_WHOLE": "1"}
 
 
-def unreached(words: str) -> set[str]:
-    """The nodes on which srun says that it could not start a step."""
-    return set(re.findall(r"Task launch for \S+ failed on node (\S+):", words))
-
-
 def has_failed_by_itself(words: str) -> bool:
     """Whether srun tells of a task's own error. For a lost node, its words vary."""
     return any(0 < int(code) <= 128 for code in re.findall(r"Exited with exit code (\d+)", words))

@@ -228,8 +228,6 @@ class Losses(Reply):
     """Some steps are lost, and a `RollBack` would have them put again."""
     quorum: bool = True
     """False if the records take no writes, and that is no mere stall."""
-    ending: list[BrokerInfo] = []
-    """The brokers that serve on after SIGTERM. Their machines' ranks may have had it too."""
     missing: list[tuple[str, int]] = []
     """The ranks that others wait for, and that have long had no process."""
     unstarted: list[str] = []
