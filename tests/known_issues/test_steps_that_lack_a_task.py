@@ -28,4 +28,4 @@ def test_its_partners_do_not_wait_until_they_stall(start_run, submit, command, l
     run.file.write_text(run.file.read_text().replace(f'"{OCEAN}"', failing))
     submit(run, "--restarts", "0").result()
     assert "task 4 launch failed" in (run.path / log).read_text()
-    promised("PeerStalled" not in output(run), output(run))
+    promised("PeerStalled" not in output(run) and "has hung" not in output(run), output(run))
