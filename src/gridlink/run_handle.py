@@ -43,6 +43,7 @@ from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.upgrade.archive_drafts import StoredDrafts
 from gridlink.upgrade.grids import Reading, deferring_refusals, readings
 from gridlink.upgrade.lives import EarlierFolder
+from gridlink.util import signals
 from gridlink.util.fence import Fence
 from gridlink.util.outside.claims import Claimant
 from gridlink.util.starts import Past
@@ -323,8 +324,9 @@ class RunHandle:
     def forgo_reads(self, link: Link, input: str, until: int) -> None:
         """Before the link closes. Its reads before that time count as made, though not yet put."""
         served = couplings(link.run.components)
-        for cursor in link._inputs[input].cursors:
-            cursor.skip_to(served[cursor.coupling.key].first_at(until))
+        with signals.held, link._turns:
+            for cursor in link._inputs[input].cursors:
+                cursor.skip_to(served[cursor.coupling.key].first_at(until))
 
     def declare_timeless(self, component: str) -> None:
         """Says that it keeps no state, so that the run may be rewound without its checkpoints."""

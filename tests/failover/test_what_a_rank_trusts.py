@@ -9,6 +9,7 @@ import pytest
 
 import gridlink
 from gridlink.client.getting import ahead
+from gridlink.client.getting.assembler import FrameAssembler
 from gridlink.client.getting.bundled import BoardSource
 from gridlink.wire import messages as m
 from gridlink.wire.segment import RankSegment
@@ -47,9 +48,9 @@ def move_the_boards(run, air, t, count):
     run.kill_broker(far)
 
     def is_ready(flow):
-        words, board = flow.source._words, flow.source
-        line = t // 10 % board._lines * board._width
-        return words[line] == t and words[line + board._tag_in_line] & 3 == 2
+        words, board = flow.source.words, flow.source.place
+        line = t // 10 % board.lines * board.width
+        return words[line] == t and words[line + board.tag] & 3 == 2
 
     wait_until(lambda: far not in run.holders("air"))
     wait_until(lambda: sum(map(is_ready, air._inputs.values())) >= count)
@@ -83,6 +84,7 @@ def test_a_get_that_times_out_leaves_its_array_as_it_was(four_inputs):
 
 @pytest.mark.parametrize("delivery", ["bundled", "direct"])
 def test_a_get_that_fails_after_its_frame_is_built_leaves_its_array(story, delivery, monkeypatch):
+    monkeypatch.setattr(FrameAssembler, "only_group", None)  # So C calls `frame`.
     run = story(pair(delivery=delivery))
     ocean, air = run.link("ocean"), run.link("air")
     for t in (0, 10, 20, 30):
@@ -107,6 +109,8 @@ def test_a_get_that_fails_after_its_frame_is_built_leaves_its_array(story, deliv
 
 @pytest.mark.parametrize("meanwhile", ["successor", "failover"])
 def test_a_frame_that_is_built_in_place_keeps_its_rows(story, meanwhile, monkeypatch):
+    monkeypatch.setattr(FrameAssembler, "only_group", None)  # So C calls `frame`.
+    monkeypatch.setattr(BoardSource, "patience", 60)
     run = story(pair(**BUNDLED), brokers=4)
     ocean, air = run.link("ocean", broker="b0"), run.link("air", broker="b3")
     put(ocean, 0, 10, 20, 30), read(air, 0, 10, 20)
@@ -125,7 +129,6 @@ def test_a_frame_that_is_built_in_place_keeps_its_rows(story, meanwhile, monkeyp
         targets.append(into["x"])
         return build(t, layout, rows, into)
 
-    monkeypatch.setattr(BoardSource, "patience", 60)
     monkeypatch.setattr(flow.assembler, "frame", be_replaced_and_build)
     wait_until(lambda: flow.source.await_rows(30, 0))
     check(air.get("ocean", 30, out={"x": array}), 30)

@@ -58,7 +58,7 @@ def segments(_folder):
         entry = layout._COMMIT_RING + 4 * dice.randrange(count)
         at, size = rank.words[entry], rank.words[entry + 1]
         if dice.random() < 0.4:
-            rank.words[dice.choice((layout._COMMITS, entry, entry + 1))] = dice.choice(_WORDS)
+            rank.words[dice.choice((layout.COMMITS, entry, entry + 1))] = dice.choice(_WORDS)
         else:
             spoil = dice.choice((spoil_bytes, spoil_encoded, spoil_encoded))
             record = spoil(dice, rank.memory.view(at, size).tobytes())[:384]

@@ -240,7 +240,9 @@ def test_a_get_whose_rows_come_with_the_end_of_its_attachment_is_on_record(story
     run = story(pair())
     put(run.link("ocean"), 0, 10)
     air = run.link("air", broker="b1")
-    striking(lambda *call: call[:2] == ("Input._await_delivery", "return"), air._session._detach)
+    striking(
+        lambda *call: call[:2] == ("Input._await_delivery", "return"), air._session.end_attachment
+    )
     read(air, 0)
     air.abort()
     assert run.link("air", broker="b1").next_time("ocean") == 10
@@ -291,7 +293,7 @@ def test_two_threads_gets_may_return_out_of_order(story):
 
     def has_let_go(name, event, _):
         is_noted = air._inputs["ocean"].cursor.next == 20
-        return is_noted and event == "return" and name in ("Turn.__exit__", "UsualGet.get")
+        return is_noted and event == "return" and name == "Turn.__exit__"
 
     striking(has_let_go, lambda: Pending(read, air, 20).result())
     read(air, 10)

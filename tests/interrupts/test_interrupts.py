@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 import gridlink
+from tests.support.interrupts import call_in_python
 from tests.support.stories import GRID, INDEX, check, globe, model, pair, put, read, values
 
 READERS = (
@@ -40,11 +41,13 @@ def interrupted_at(point):
         signal.signal(signal.SIGINT, usual)
 
 
-@pytest.mark.parametrize("wait", [True, False])
-def test_a_put_that_is_tried_again_with_other_values_has_one_version(story, wait):
+@pytest.mark.parametrize(("wait", "by_plans"), [(True, True), (True, False), (False, False)])
+def test_a_put_that_is_tried_again_with_other_values_has_one_version(story, wait, by_plans):
     run = story(READERS)
     ocean, readers = run.link("ocean"), [run.link("direct"), run.link("bundled")]
     times = count(0, 10)
+    if not by_plans:
+        call_in_python(ocean)
 
     def quiet_step():
         put(ocean, t := next(times))
@@ -68,14 +71,17 @@ def test_a_put_that_is_tried_again_with_other_values_has_one_version(story, wait
             check(reader.get("ocean", t, timeout=60), stands)
         if not struck:
             break
-    assert point > 20
+    assert point > (1 if by_plans else 20)
 
 
 @pytest.mark.parametrize("delivery", ["direct", "bundled"])
-def test_a_get_that_did_not_return_is_still_unread(story, delivery):
+@pytest.mark.parametrize("by_plans", [True, False])
+def test_a_get_that_did_not_return_is_still_unread(story, delivery, by_plans):
     run = story(pair(air={"puts": True}, delivery=delivery))
     ocean, air = run.link("ocean"), run.link("air")
     times = count(0, 10)
+    if not by_plans:
+        call_in_python(air)
     for point in count():
         for _ in range(3):
             put(ocean, t := next(times))
@@ -88,7 +94,7 @@ def test_a_get_that_did_not_return_is_still_unread(story, delivery):
             check(frame, t)
         if not struck:
             break
-    assert point > 20
+    assert point > (1 if by_plans else 20)
 
 
 def test_large_steps_go_on_under_a_hail_of_signals(story):

@@ -20,9 +20,10 @@ from gridlink.wire.segment import RankSegment
 from tests.simulator import handlers
 from tests.simulator.clock import Thread, sleep
 from tests.simulator.memory import Memory
+from tests.simulator.native import NativeEnd, NativeSystem
 
 
-class Channel:
+class Channel(NativeEnd):
     """What a production `Line` runs on. It is its own socket."""
 
     gate = None
@@ -32,6 +33,7 @@ class Channel:
     must_answer = False
 
     def __init__(self, end, window):
+        super().__init__()
         self.end, self._window = end, window
         self.sock = self
         self.unsent = []
@@ -88,6 +90,7 @@ class Port:
         self._lines = {}
         self._sleepers = []
         self._bell = None
+        self.simulator = NativeSystem(self)
 
     def waker(self):
         self._bell = _Bell(self)
@@ -145,9 +148,17 @@ class Port:
 
     def poll(self, timeout):
         if not self._ready():
-            self._sleepers.append(thread := getcurrent())
-            thread.wait(timeout)
-            self._sleepers.remove(thread)
+            self.sleep(timeout)
+
+    def sleep(self, timeout):
+        """Until anything comes, or a full connection has room."""
+        self._sleepers.append(thread := getcurrent())
+        thread.wait(timeout)
+        self._sleepers.remove(thread)
+
+    def descriptors(self, *left_out):
+        lines = self._lines.items()
+        return tuple(channel for channel, line in lines if not any(line in c for c in left_out))
 
     def watch(self, channel, writable):
         (self.backlogs.add if writable else self.backlogs.discard)(channel)
@@ -171,7 +182,7 @@ class Port:
         channel = Channel(end, self._window)
         line = self._lines[channel] = Connection(self, channel, handler)
         line.segment = segment
-        end.arrived, end.drained = self._wake, lambda: line.backlog and self._wake()
+        end.arrived, end.drained = self._wake, lambda: channel.unsent and self._wake()
         return line
 
     def _wake(self):

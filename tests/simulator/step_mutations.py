@@ -1,6 +1,11 @@
-"""Each function takes one rule of the step out of the production code, as in `mutations`."""
+"""Each function takes one rule of the step out of the production code, as in `mutations`.
+
+C cannot be patched. A rule that it has too is undone around it, at the points of `NativeSystem`.
+"""
 
 from unittest.mock import patch
+
+from greenlet import getcurrent
 
 from gridlink.broker.exchange.bundle_server import BundleServer
 from gridlink.broker.exchange.cursors import CursorReporter
@@ -15,14 +20,15 @@ from gridlink.client.getting.bundled import BoardSource
 from gridlink.client.getting.confirmation import Confirmation
 from gridlink.client.getting.input import Input
 from gridlink.client.getting.read_cursor import ReadCursor
-from gridlink.client.net.poller import Connection
 from gridlink.client.net.session import Session
 from gridlink.client.putting.output import Output
 from gridlink.wire import messages as m
 from gridlink.wire.courier.core import Lane
-from gridlink.wire.segment import RankSegment, Segment, read_word
+from gridlink.wire.segment import _VALUE, COMMITS, RankSegment, Segment, read_word
 from tests.simulator.memory import _Words
 from tests.simulator.mutations import around
+from tests.simulator.native import NativeSystem
+from tests.simulator.port import Channel
 from tests.simulator.scenario import INPUT
 
 
@@ -35,8 +41,30 @@ def far_answers_repeats_directly(real, far, peer, put, piece):
         real(far, peer, put, piece)
 
 
+def _plans():
+    return getcurrent().process.link._plans
+
+
+def no_usual_puts(monkeypatch):
+    monkeypatch.setattr(Output, "is_usual", False)
+
+
+@around(NativeSystem, "committing")
+def _native_commit_looks_and_then_stores(real, system, before):
+    words = _plans()._rank.words.view("i8")
+    found = words[COMMITS]
+    real(system, before)
+    if before == "swap":
+        words[COMMITS] = found
+
+
+def commit_looks_and_then_stores(monkeypatch):
+    _commit_looks_and_then_stores(monkeypatch)
+    _native_commit_looks_and_then_stores(monkeypatch)
+
+
 @around(RankSegment, "commit")
-def commit_looks_and_then_stores(real, segment, put):
+def _commit_looks_and_then_stores(real, segment, put):
     words = segment.words
 
     def look_and_store(at, old, new):
@@ -48,10 +76,16 @@ def commit_looks_and_then_stores(real, segment, put):
         return real(segment, put)
 
 
-@around(Session, "ring")
-def commit_trusts_a_dead_holder(real, session):
-    real(session)
-    return True
+@around(Channel, "flush")
+def commit_trusts_a_dead_holder(real, channel):
+    is_doorbell = any(isinstance(message, m.Committed) for message, _ in channel.unsent)
+    try:
+        return real(channel)
+    except BrokenPipeError:
+        if not is_doorbell:
+            raise
+        channel.unsent.clear()
+        return True
 
 
 @around(Output, "begin")
@@ -120,8 +154,20 @@ def newcomer_merges(real, joiner, context, placement, store, old, seeded, made):
     real(joiner, context, placement, store, old, merged, made)
 
 
+@around(NativeSystem, "reading")
+def _native_get_ignores_its_word(real, system, before):
+    real(system, before)
+    if before == "swap":
+        _plans()._rank.words.view("i8")[read_word([INPUT], INPUT)] &= _VALUE
+
+
+def get_ignores_its_word(monkeypatch):
+    _get_ignores_its_word(monkeypatch)
+    _native_get_ignores_its_word(monkeypatch)
+
+
 @around(_Words, "swap")
-def get_ignores_its_word(real, words, at, old, new):
+def _get_ignores_its_word(real, words, at, old, new):
     return real(words, at, old, new) or at == read_word([INPUT], INPUT)
 
 
@@ -165,9 +211,24 @@ def credit_overtakes_its_release(real, flow, floors, limits):
     flow._grant(limits)
 
 
-@around(BoardSource, "is_intact")
-def tag_is_not_read_again(real, source):
-    return True
+def tag_is_not_read_again(monkeypatch):
+    """C finds the tag that it first saw, which is put on the board for just that look."""
+    seen = {}
+
+    @around(NativeSystem, "reading")
+    def show_the_first_tag(real, system, before):
+        plan = _plans().gets[INPUT]
+        board = plan.board.view("i8")
+        at = plan.time // plan.every % plan.lines * plan.width + plan.tag_in_line
+        if before in ("line", "word"):
+            board[at] = seen.pop((system, "true"), board[at])
+            seen[system] = board[at]
+        real(system, before)
+        if before == "is_intact" and board[at] != seen[system]:
+            seen[system, "true"], board[at] = board[at], seen[system]
+
+    show_the_first_tag(monkeypatch)
+    monkeypatch.setattr(BoardSource, "is_intact", lambda _: True)
 
 
 @around(Pins, "spare")
@@ -238,9 +299,10 @@ def a_seal_drops_the_notes(real, cursors):
     pass
 
 
-@around(Connection, "send")
-def a_cursor_waits_for_the_next_call(real, connection, message, body=None):
-    return isinstance(message, m.Noted) or real(connection, message, body)
+@around(Channel, "queue")
+def a_cursor_waits_for_the_next_call(real, channel, message, body=None):
+    if not isinstance(message, m.Noted):
+        real(channel, message, body)
 
 
 @around(NearHolder, "_when_safe")

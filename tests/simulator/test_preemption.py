@@ -7,13 +7,14 @@ from unittest.mock import patch
 import pytest
 
 from gridlink.client.getting import ahead
-from gridlink.client.getting.assembler import FrameAssembler
+from gridlink.client.getting.input import Input
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without
 from tests.simulator.broker import Peer
 from tests.simulator.clock import Breach, sleep
-from tests.simulator.preemption import CALLS, COMMIT, READ, freeze_at, interrupt_at
+from tests.simulator.port import Port
+from tests.simulator.preemption import BUILD, CALLS, COMMIT, READ, freeze_at, interrupt_at
 from tests.simulator.scenario import INPUT
 from tests.simulator.scripting import (
     AIR,
@@ -83,13 +84,22 @@ def in_a_commit(meanwhile, **settings):
     return at_each_point(one_way(steps=6, **settings), reach, COMMIT, meanwhile)
 
 
+@pytest.fixture(params=["native", "general"])
+def is_native(request, monkeypatch):
+    if request.param == "general":
+        without.no_usual_puts(monkeypatch)
+    return request.param == "native"
+
+
 @pytest.mark.parametrize(
     "meanwhile", [near_seals, near_dies, it_is_killed, it_is_replaced, its_machine_dies]
 )
 @pytest.mark.parametrize("settings", [{}, {"waits": (True,)}], ids=["any put", "a plain put"])
-def test_a_rank_stops_anywhere_in_a_commit_and(meanwhile, settings):
+def test_a_rank_stops_anywhere_in_a_commit_and(meanwhile, settings, is_native):
     places = in_a_commit(meanwhile, **settings)
     assert "swap" in places and "ring" in places
+    if settings:
+        assert ("NativeSystem" in places) == is_native
 
 
 @pytest.mark.parametrize(
@@ -101,7 +111,7 @@ def test_a_rank_stops_anywhere_in_a_commit_and(meanwhile, settings):
     ],
     ids=["the swap", "the seal", "the look at the socket"],
 )
-def test_a_commit_is_lost_without(mutation, meanwhile, monkeypatch):
+def test_a_commit_is_lost_without(mutation, meanwhile, is_native, monkeypatch):
     mutation(monkeypatch)
     with pytest.raises(Breach, match=r"^unsaved"):
         in_a_commit(meanwhile, waits=(True,))
@@ -153,7 +163,10 @@ def in_a_read(meanwhile, delivery="bundled", time=3):
         scenario = one_way(air=air, steps=6, as_if_large=True)
         scenario.homes["air", 1] = scenario.homes[AIR]
     scenario.timeouts = (None,)
-    return at_each_point(scenario, reach, READ, meanwhile)
+    # The news of that restart would end a native get. It may as well come only after the get.
+    is_late = meanwhile is its_neighbour_goes_back
+    with patch.object(Port, "descriptors", lambda *_: ()) if is_late else nullcontext():
+        return at_each_point(scenario, reach, READ, meanwhile)
 
 
 IN_PLACE = 4
@@ -175,11 +188,14 @@ def time(request, monkeypatch):
 def test_a_rank_stops_anywhere_in_reading_the_board_and(meanwhile, time):
     places = in_a_read(meanwhile, time=time)
     assert all(step in places for step in ("await_rows", "frame", "is_intact", "swap"))
+    assert ("NativeSystem" in places) == (Input.is_usual is not False)
+    assert ("in place" in places) == (time == IN_PLACE)
 
 
 @pytest.mark.parametrize("meanwhile", [a_successor_joins, its_machine_dies])
 def test_a_rank_stops_anywhere_in_reading_its_packets_and(meanwhile, time):
-    assert "swap" in in_a_read(meanwhile, "direct", time)
+    places = in_a_read(meanwhile, "direct", time)
+    assert "swap" in places and ("NativeSystem" in places) == (Input.is_usual is not False)
 
 
 def a_successor_reads_on(world, _):
@@ -196,7 +212,7 @@ def test_a_read_in_place_is_right_only_if_near_spares_its_bundles(spared, monkey
     if not spared:
         without.near_ignores_pins(monkeypatch)
     with nullcontext() if spared else pytest.raises(Breach, match=r"^wrong"):
-        at_each_point(scenario, reach, (FrameAssembler.frame,), a_successor_reads_on)
+        at_each_point(scenario, reach, BUILD, a_successor_reads_on)
 
 
 def test_a_read_in_place_is_finished_though_near_drops_the_rank():
@@ -217,7 +233,7 @@ def test_a_read_in_place_is_finished_though_near_drops_the_rank():
 
     scenario, peers = one_way(air={"delivery": "bundled"}, steps=12, timeouts=(None,)), []
     with patch.object(Peer, "__init__", listed):
-        at_each_point(scenario, reach, (FrameAssembler.frame,), is_dropped)
+        at_each_point(scenario, reach, BUILD, is_dropped)
 
 
 @pytest.mark.parametrize(

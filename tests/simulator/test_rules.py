@@ -103,6 +103,10 @@ def both_holders_are_replaced_in_mid_window_and_the_steps_are_replayed(world):
     world.finish()
 
 
+_SHORT_WAY = 8
+"""A read whose packet was put after the lane opened. An earlier one may go by the holders' log."""
+
+
 def _from_its_own_file(**air):
     """Only a rank with checkpoints may begin past a read that is in doubt."""
     return one_way(resumes=("next",), own_records=True, air={"checkpoint_every": 100, **air})
@@ -111,11 +115,11 @@ def _from_its_own_file(**air):
 @case(_from_its_own_file(produces=False), mutations.asking_is_not_recorded, "skip")
 def consumer_dies_between_its_get_and_its_report(world):
     world.start()
-    air = after(world, AIR, "get", 2)
-    with holding(world, m.Noted, lambda end, noted: (end.process, noted.time) == (air, 3)):
-        after(world, AIR, "get", 3)
+    air = after(world, AIR, "get", _SHORT_WAY - 1)
+    with holding(world, m.Noted, lambda end, noted: (end.process, noted.time) == (air, _SHORT_WAY)):
+        after(world, AIR, "get", _SHORT_WAY)
         faults.crash_rank(world, AIR, 0)
-        after(world, AIR, "get", 4)
+        after(world, AIR, "get", _SHORT_WAY + 1)
     world.finish()
 
 
@@ -133,7 +137,7 @@ def consumer_dies_with_its_broker_after_a_get_that_its_put_had_asked_for(world):
 @case(one_way(resumes=("last",), air={"produces": False}), mutations.no_fence, "^zombie")
 def zombie_asks_for_the_next_read_while_its_successor_repeats_the_last(world):
     world.start()
-    zombie = after(world, AIR, "get", 2, pause=True)
+    zombie = after(world, AIR, "get", _SHORT_WAY - 1, pause=True)
     world.start_rank(AIR)
     with holding(world, m.Get, lambda end, _: end.process is world.ranks[AIR]) as asking:
         expect(lambda: asking)

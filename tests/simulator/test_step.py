@@ -4,12 +4,11 @@ import numpy as np
 import pytest
 
 from gridlink.client import admin
-from gridlink.client.getting.assembler import FrameAssembler
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without
 from tests.simulator.clock import Breach, Thread, sleep
-from tests.simulator.preemption import COMMIT, freeze_at
+from tests.simulator.preemption import BUILD, COMMIT, freeze_at
 from tests.simulator.rank import Rank
 from tests.simulator.scenario import FIELD, INPUT, OUTPUT, UNREAD, component
 from tests.simulator.scripting import (
@@ -222,7 +221,7 @@ def a_zombie_reads_at_a_replaced_near_while_its_successor_repeats_the_last_read(
     world.start()
     zombie, near = after(world, AIR, "put", 3, pause=True), world.brokers["b4"]
     sleep(2)
-    probe = freeze_at(zombie, (FrameAssembler.frame,), 0)
+    probe = freeze_at(zombie, BUILD, 0)
     zombie.resume()
     expect(lambda: probe.place)
     assert zombie._getting == (INPUT, 3)

@@ -46,13 +46,13 @@ def callee(component: str, rank: int, life: int) -> str:
 class _Caller:
     """A consumer rank's connection, and its routes by the numbers of their lanes."""
 
-    routes: dict[int, "_Outgoing"] = field(default_factory=dict)
+    routes: dict[int, "Outgoing"] = field(default_factory=dict)
     drains: int = 0
     """How many packets found nothing waiting to be sent before them."""
 
 
 @dataclass(slots=True, eq=False)
-class _Outgoing:
+class Outgoing:
     connection: Connection
     caller: _Caller
     lane: int
@@ -67,6 +67,8 @@ class _Outgoing:
     """The caller's `drains` at its last packet. Once they differ, that packet has left."""
     order: tuple[Any, ...] | None = None
     """Memory and programs for the put's own pass, once a first packet has shown that they fit."""
+    is_piece: bool = False
+    """Whether a first packet has shown that its rows are the whole piece."""
     ring: Iterator[tuple[Buffer, tuple[SharedFile, int]]] | None = None
     source: tuple[SharedFile, int] | None = None
     """Where that memory is, if it is in a file."""
@@ -74,15 +76,15 @@ class _Outgoing:
     """Of the ring's places."""
 
 
-Packets = list[tuple[_Outgoing, m.Packet | None, Body | None]]
+Packets = list[tuple[Outgoing, m.Packet | None, Body | None]]
 """With no message, the connection is to be closed."""
 
 
 class Sender:
     def __init__(self, rank: int) -> None:
         self._rank = rank
-        self._callers: dict[Connection, _Caller] = {}
-        self.routes: dict[str, list[_Outgoing]] = {}
+        self.callers: dict[Connection, _Caller] = {}
+        self.routes: dict[str, list[Outgoing]] = {}
         """By output."""
         self.lanes = 0
         """How many routes have ever come."""
@@ -92,7 +94,7 @@ class Sender:
     def receive(self, connection: Connection, message: m.Message | None, body: Body | None) -> None:
         if not isinstance(message, m.Lane | m.EndLane):
             return self._hang_up(connection)
-        caller = self._callers.setdefault(connection, _Caller())
+        caller = self.callers.setdefault(connection, _Caller())
         if earlier := caller.routes.pop(message.number, None):
             self._drop(earlier)
         if isinstance(message, m.EndLane):
@@ -105,12 +107,12 @@ class Sender:
             return self._hang_up(connection)
         spec = message.coupling.input
         reads = spec.output, spec.every, spec.lag, spec.max_behind
-        route = _Outgoing(connection, caller, message.number, *reads, packer, self.lanes)
+        route = Outgoing(connection, caller, message.number, *reads, packer, self.lanes)
         self.routes.setdefault(spec.output, []).append(route)
         caller.routes[route.lane] = route
         self.lanes += 1
 
-    def due(self, output: str, time: int, first_lane: int = 0) -> list[_Outgoing]:
+    def due(self, output: str, time: int, first_lane: int = 0) -> list[Outgoing]:
         """The routes that this put feeds."""
         due = []
         for route in self.routes.get(output, ()):
@@ -120,7 +122,7 @@ class Sender:
                 due.append(route)
         return due
 
-    def orders(self, due: list[_Outgoing]) -> Iterator[tuple[Any, ...]]:
+    def orders(self, due: list[Outgoing]) -> Iterator[tuple[Any, ...]]:
         """For the packets that the put's own pass makes."""
         for route in due:
             if route.order and not route.skipped:
@@ -129,7 +131,7 @@ class Sender:
                     route.order = place, *route.packer.programs
                 yield route.order
 
-    def pack(self, due: list[_Outgoing], time: int, piece: Body, sizes: list[int]) -> Packets:
+    def pack(self, due: list[Outgoing], time: int, piece: Body, sizes: list[int]) -> Packets:
         """While the acknowledgement is on its way. `sizes` are of what the put's pass has made."""
         packets, made = [], iter(sizes)
         for route in due:
@@ -154,7 +156,7 @@ class Sender:
                 route.sent_in = caller.drains = caller.drains + (not connection.backlog)
                 connection.send(packet, body if saved else None)
 
-    def _pack_apart(self, route: _Outgoing, piece: Body) -> Body | None:
+    def _pack_apart(self, route: Outgoing, piece: Body) -> Body | None:
         packer = route.packer
         try:
             rows = packer.pack({self._rank: piece.data})
@@ -164,6 +166,7 @@ class Sender:
         if rows is piece.data:
             # It may be sent from its slot. Should that be written again before the consumer has it
             # all, the digest fails, and the holders deliver.
+            route.is_piece = True
             return piece
         if packer.reads_one_piece:
             route.order = np.empty(packer.capacity, np.uint8), *packer.programs
@@ -172,7 +175,7 @@ class Sender:
                     self._make_ring(route)
         return Body(rows)
 
-    def _make_ring(self, route: _Outgoing) -> None:
+    def _make_ring(self, route: Outgoing) -> None:
         """Give it places for packets, in turn. The kernel reads each until its consumer has it all.
 
         Should one be written again before that, the digest fails, and the holders deliver.
@@ -187,11 +190,11 @@ class Sender:
 
     def _hang_up(self, connection: Connection) -> None:
         connection.close()
-        if caller := self._callers.pop(connection, None):
+        if caller := self.callers.pop(connection, None):
             for route in caller.routes.values():
                 self._drop(route)
 
-    def _drop(self, route: _Outgoing) -> None:
+    def _drop(self, route: Outgoing) -> None:
         self.routes[route.output].remove(route)
         if self._rings and route.offsets:
             _, allocator = self._rings
@@ -212,12 +215,18 @@ class _Incoming:
 
 
 class DirectSource:
-    patience, keeps_rows = 0.5, True
+    patience = 0.5
 
     def __init__(self, session: Session, coupling: Coupling, lanes: dict[int, SendTable]) -> None:
         self._session, self._poller, self._coupling = session, session.poller, coupling
         self._routes = {rank: _Incoming(table) for rank, table in lanes.items()}
+        self.routes = list(self._routes.values())
         self._unread = self._kept_bytes = 0
+
+    def has_own_connections(self) -> bool:
+        """Whether each route has a lane, and that a connection of its own."""
+        is_alone = self._session.lanes.is_alone
+        return all(route.lane and is_alone(route.lane) for route in self.routes)
 
     def connect(self, addresses: dict[int, tuple[int, str]]) -> None:
         now, coupling = self._poller.now(), self._coupling
@@ -242,12 +251,12 @@ class DirectSource:
             )
 
     def close(self) -> None:
-        for route in self._routes.values():
+        for route in self.routes:
             self._end(route)
 
     def await_rows(self, time: int, until: float) -> list[Buffer] | None:
         poller, rows = self._poller, []
-        for route in self._routes.values():
+        for route in self.routes:
             while time not in route.packets:
                 if route.next != time:  # It may only have been left unread.
                     if not poller.wait(0):
@@ -260,14 +269,14 @@ class DirectSource:
         return rows
 
     def has(self, time: int) -> bool:
-        return all(time in route.packets for route in self._routes.values())
+        return all(time in route.packets for route in self.routes)
 
     def is_intact(self) -> bool:
         return True
 
     def passed(self, time: int) -> None:
         self._unread = time + 1
-        for route in self._routes.values():
+        for route in self.routes:
             packets = route.packets
             while packets and (first := min(packets)) <= time:
                 self._kept_bytes -= len(packets.pop(first))

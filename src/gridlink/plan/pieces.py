@@ -58,6 +58,15 @@ class PieceWriter:
         packed = np.array(shapes, np.int64).tobytes()
         self._form = np.ma.MaskedArray, np.ma.nomask, packed, share.owned.tobytes()
 
+    @property
+    def arguments(self) -> tuple[tuple[str, ...], object, tuple[Any, ...]]:
+        """For a caller of `_apply.write`: the fields' names, the program, and their form."""
+        return tuple(self._names), self._program, self._form
+
+    @property
+    def checks_ranges(self) -> bool:
+        return self._ranges is not None
+
     def write(
         self, fields: Mapping[str, ArrayLike], out: Buffer, orders: list[tuple[Any, ...]]
     ) -> tuple[int, bytes, list[int]]:

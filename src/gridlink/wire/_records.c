@@ -125,12 +125,11 @@ static int pour(Records *self, char *spare, struct iovec **next, const struct io
     return error;
 }
 
-/* Sends the first few of a list of buffers. Gives how many are used up, how many bytes of the next,
- * and whether the socket has room still. Other threads may append to the list meanwhile. */
-static PyObject *records_write(Records *self, PyObject *list) {
-    if (!PyList_Check(list)) return PyErr_Format(PyExc_TypeError, "the parts are not a list");
+/* Sends the first few of a list of buffers, and removes what has gone. Gives 1 if the socket has room still,
+ * 0 if it is full, and -1 on an error. Other threads may append to the list meanwhile. */
+static int send_some(Records *self, PyObject *list) {
     char *spare = scratch();
-    if (!spare) return PyErr_NoMemory();
+    if (!spare) return PyErr_NoMemory(), -1;
     Py_buffer views[MOST_PARTS];
     struct iovec parts[MOST_PARTS], *next = parts;
     Py_ssize_t count = 0, bytes = 0, wanted = Py_MIN(PyList_GET_SIZE(list), MOST_PARTS);
@@ -141,9 +140,22 @@ static PyObject *records_write(Records *self, PyObject *list) {
     take_back(state);
     Py_ssize_t whole = next - parts, begun = whole < count ? views[whole].len - next->iov_len : 0;
     for (Py_ssize_t k = 0; k < count; k++) PyBuffer_Release(views + k);
-    if (count < wanted) return NULL;
-    if (error && error != EAGAIN) return errno = error, PyErr_SetFromErrno(PyExc_OSError);
-    return Py_BuildValue("nnO", whole, begun, error ? Py_False : Py_True);
+    if (count < wanted) return -1;
+    if (error && error != EAGAIN) return errno = error, PyErr_SetFromErrno(PyExc_OSError), -1;
+    if (PyList_SetSlice(list, 0, whole, NULL)) return -1;
+    if (!begun || !PyList_GET_SIZE(list)) return !error;
+    PyObject *view = PyMemoryView_FromObject(PyList_GET_ITEM(list, 0));
+    PyObject *rest = view ? PySequence_GetSlice(view, begun, PY_SSIZE_T_MAX) : NULL;
+    Py_XDECREF(view);
+    return rest && !PyList_SetItem(list, 0, rest) ? !error : -1;
+}
+
+static PyObject *records_flush(Records *self, PyObject *list) {
+    if (!PyList_Check(list)) return PyErr_Format(PyExc_TypeError, "the parts are not a list");
+    int has_room;
+    do has_room = send_some(self, list);
+    while (has_room > 0 && PyList_GET_SIZE(list) && self->trusted);
+    return has_room < 0 ? NULL : PyBool_FromLong(has_room);
 }
 
 static ssize_t receive_for_line(Cipher *cipher, char *memory, size_t room, bool from_socket) {
@@ -174,7 +186,7 @@ static PyTypeObject RecordsType = {
     .tp_new = PyType_GenericNew,
     .tp_init = (initproc)records_init,
     .tp_methods = (PyMethodDef[]){{"read", (PyCFunction)records_read, METH_O},
-                                  {"write", (PyCFunction)records_write, METH_O},
+                                  {"flush", (PyCFunction)records_flush, METH_O},
                                   {NULL}},
     .tp_members = (PyMemberDef[]){{"descriptor", T_INT, offsetof(Records, descriptor), 0},
                                   {"patience", T_INT, offsetof(Records, patience), 0},

@@ -6,6 +6,7 @@ import socket
 import struct
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from math import inf
 from typing import Any
 
@@ -41,6 +42,7 @@ class Channel:
 
     BULK = inf
     """A body this long is worth handing the GIL round for."""
+    SENDS_FILES = True
 
     def __init__(
         self, sock: socket.socket, expect: Hello | None = None, reuse: bool = False
@@ -78,6 +80,14 @@ class Channel:
     def flush(self) -> bool:
         """Send what the socket takes. True if that was everything."""
         return _sockets.send(self.number, self.unsent)
+
+    def native_sending(self) -> tuple[int, list[Any], Callable[[], bool]]:
+        """Its descriptor, its unsent parts, and a `flush` that runs no Python code."""
+        return self.number, self.unsent, partial(_sockets.send, self.number, self.unsent)
+
+    def resume(self, data: bytes) -> list[Received]:
+        """The messages in bytes that another reader has taken from the socket."""
+        return self._split(data, _read_nothing)
 
     def receive(self, read: Read | None = None, /) -> list[Received]:
         """The messages that one look at the socket completes."""
@@ -191,16 +201,16 @@ class Channel:
 
     def _read_body(self, read: Read | None) -> list[Received]:
         assert self._partial is not None
-        message, partial = self._partial
-        if partial.rest:
-            partial.fill(read or self._read)
-            self._await(0 if read else len(partial.rest))  # TLS may have some of it already.
-            if partial.rest:
+        message, begun = self._partial
+        if begun.rest:
+            begun.fill(read or self._read)
+            self._await(0 if read else len(begun.rest))  # TLS may have some of it already.
+            if begun.rest:
                 return []
-        if not partial.is_sound():
+        if not begun.is_sound():
             raise Refused("a body does not match its digest")
         self._partial = None
-        return [(message, partial.body)]
+        return [(message, begun.body)]
 
     def _await(self, lacking: int) -> None:
         """As `await_rest` in frame.h, which says why."""
@@ -221,6 +231,10 @@ class Channel:
             self.file = self.file or file
         view[: len(data)] = data
         return len(data)
+
+
+def _read_nothing(_: memoryview) -> int:
+    raise BlockingIOError
 
 
 def _read_by(read: Read) -> bytearray | None:

@@ -68,6 +68,12 @@ class SharedMemory(Windows):
             self.add(mmap.mmap(descriptor, end - start, access=self._access, offset=start))
 
 
+def _rounded(size: int) -> int:
+    return size + (
+        -size % max(_CACHE_LINE, 1 << size.bit_length() >> 4) or _CACHE_LINE * (not size)
+    )
+
+
 class Allocator:
     """Deals out a shared memory, for its one owner. Any thread may give a place back."""
 
@@ -76,19 +82,24 @@ class Allocator:
         self._next = self._end = 0
         self._free: dict[int, list[int]] = {}
         """By size, of which there are eight for each doubling."""
-        self._homes: dict[int, list[int]] = {}
+        self.homes: dict[int, list[int]] = {}
+        """By offset, the list to which a place returns."""
         self._growing = threading.Lock()
 
     def take(self, size: int) -> int:
         """The offset of that many bytes. Raises OSError at the process's limits."""
-        size += -size % max(_CACHE_LINE, 1 << size.bit_length() >> 4) or _CACHE_LINE * (not size)
+        size = _rounded(size)
         try:
             return self._free[size].pop()
         except LookupError:
             return self._cut(size)
 
+    def spares(self, size: int) -> list[int]:
+        """The very list of the free places of that size. `take` gives its last."""
+        return self._free.setdefault(_rounded(size), [])
+
     def give_back(self, offset: int) -> None:
-        self._homes[offset].append(offset)
+        self.homes[offset].append(offset)
 
     def trim(self) -> None:
         """Release the pages of free places. Each is taken meanwhile, so that nobody writes it."""
@@ -109,5 +120,5 @@ class Allocator:
                 self._memory.grow(end)
                 self._next, self._end = self._end, end
             offset, self._next = self._next, self._next + size
-            self._homes[offset] = self._free.setdefault(size, [])
+            self.homes[offset] = self._free.setdefault(size, [])
             return offset

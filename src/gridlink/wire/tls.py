@@ -10,6 +10,8 @@ That binding is private, so `pyproject.toml` allows only the releases that `make
 
 import os
 import socket
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -78,6 +80,7 @@ class TlsChannel(Channel):
     """One thread may receive while another sends."""
 
     BULK = 256 << 10
+    SENDS_FILES = False
 
     def __init__(
         self, sock: socket.socket, context: Any, expect: Hello | None, reuse: bool
@@ -96,14 +99,10 @@ class TlsChannel(Channel):
     def flush(self) -> bool:
         """Messages wait for the handshake. They count as sent: room in the socket is no help."""
         self.must_answer = False
-        records, unsent = self._records, self.unsent
-        while True:
-            whole, begun, has_room = records.write(unsent)
-            del unsent[:whole]
-            if begun:
-                unsent[0] = memoryview(unsent[0])[begun:]
-            if not (has_room and unsent and records.trusted):
-                return has_room
+        return self._records.flush(self.unsent)
+
+    def native_sending(self) -> tuple[int, list[Any], Callable[[], bool]]:
+        return self.number, self.unsent, partial(self._records.flush, self.unsent)
 
     def receive(self, *unused: Any) -> list[Received]:
         records = self._records
@@ -122,6 +121,9 @@ class TlsChannel(Channel):
         if shaking_hands:
             self.must_answer = True
         return found
+
+    def is_between_frames(self) -> bool:
+        return self._records.trusted and super().is_between_frames()
 
     def ciphers(self) -> list[Any]:
         return [self._records]

@@ -2,8 +2,8 @@
 
 import threading
 from bisect import insort
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from itertools import count
 from math import inf, isnan
@@ -14,6 +14,8 @@ import numpy as np
 
 from gridlink.client.calls.handover import Handover
 from gridlink.client.getting.input import LEAST_TIMEOUT
+from gridlink.client.native import _calls
+from gridlink.client.net.progress_thread import Grants
 from gridlink.client.net.session import Session
 from gridlink.errors import GridlinkError, Timeout, UsageError
 from gridlink.util import signals
@@ -41,13 +43,15 @@ def seconds_of(timeout: Any) -> float:
     return float(timeout)
 
 
-class Turns:
+class Turns(_calls.Turns):
+    plans: Grants
+    """Each turn revokes them, and the outermost grants them again."""
+
     def __init__(self, session: Session, on_error: Callable[[GridlinkError], None]) -> None:
         self._session, self.on_error, self.now = session, on_error, session.poller.now
         self.who = f"{session.component} rank {session.rank}"
         self.lock = threading.RLock()
-        self.depth = 0
-        """The calls of the thread that has the lock."""
+        self.acquire, self.release = self.lock.acquire, self.lock.release
         self.queue: list[tuple[int, int, Lock]] = []
         """Who waits for a turn: a place, its thread, and a lock that is released to wake that."""
         self._places, self._kept = count(), local()
@@ -84,9 +88,28 @@ class Turns:
     def __enter__(self) -> None:
         """For what is too brief to be a call."""
         self.take()
+        try:
+            self.plans.revoke()
+        except BaseException:
+            self.lock.release()
+            raise
 
     def __exit__(self, *_: object) -> None:
-        self.lock.release()
+        try:
+            if not self.depth:
+                self.plans.grant()
+        finally:
+            self.lock.release()
+
+    @contextmanager
+    def naming(self, call: str, name: str, t: int) -> Iterator[None]:
+        """Treat errors as `Turn` does, in Python's part of a native call, which has the turn."""
+        try:
+            yield
+        except GridlinkError as error:
+            self.plans.revoke()
+            self.on_error(named(error, self.who, call, name, t))
+            raise
 
     def is_nested(self) -> bool:
         """Whether this thread, which has the lock, is in a call already."""
@@ -121,6 +144,7 @@ class Turn:
         if turns.queue or not turns.lock.acquire(False):
             self._queue()
         try:
+            turns.plans.revoke()
             if turns.depth or turns.handovers:
                 leaving = self._call[0] in ("close", "abort")
                 turns.take_back_reads(leaving)
@@ -138,6 +162,8 @@ class Turn:
         try:
             if isinstance(error, GridlinkError):
                 turns.on_error(named(error, turns.who, *self._call))
+            elif error is None and turns.depth == 1:
+                turns.plans.grant()
         finally:
             turns.depth -= 1
             turns.lock.release()

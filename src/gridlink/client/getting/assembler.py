@@ -254,11 +254,19 @@ class FrameAssembler:
                 memory = [*map({**fields, **into}.__getitem__, plain.planes)]
             program = plain.programs[layout]
             masks = _apply.finish(program, rows, memory, buffer.flags, plain.conversion)
-            fraction = partial(plain.fraction, masks) if masks else self._whole_fraction
-            return Frame(t, self._window(t), fields, fraction, None, self._specs)
+            return self.plain_frame(t, fields, masks)
         count = len(self._field_groups) + self._conserves
         parts = [blocks.split(each, count) for each in rows]
         return self._frame(t, layout, [[part[k] for part in parts] for k in range(count)], into)
+
+    @property
+    def only_group(self) -> FieldGroupAssembler | None:
+        """If its kernel alone makes each frame, and each window is the last one shifted."""
+        return None if self._coupling.input.windows else self._plain
+
+    def plain_frame(self, t: int, fields: dict[str, Field], masks: Masks) -> Frame:
+        fraction = partial(self._field_groups[0].fraction, masks) if masks else self._whole_fraction
+        return Frame(t, self._window(t), fields, fraction, None, self._specs)
 
     @in_standard_mode
     def _frame(

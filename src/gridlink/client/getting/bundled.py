@@ -12,28 +12,23 @@ _GLANCE = 0.002
 
 
 class BoardSource:
-    __slots__ = (
-        *("_bundles", "_every", "_inbox", "_lines", "_segment", "_session", "_tag", "_tag_at"),
-        *("_tag_in_line", "_width", "_word", "_words"),
-    )
-    patience, keeps_rows = 0.25, False
+    patience = 0.25
 
     def __init__(
         self, session: Session, inbox: SharedMemory, place: m.BoardPlace, every: Period, word: int
     ) -> None:
         assert session.segment is not None
-        self._session, self._inbox, self._every = session, inbox, every
-        self._segment, self._word = session.segment, word
+        self._session, self.inbox, self._every = session, inbox, every
+        self.segment, self._word = session.segment, word
         """Once this attachment's word is closed, the board's place may hold another input's."""
-        self._lines, self._width, self._bundles = place.lines, place.width, place.bundles
-        self._words, self._tag_in_line = board_words(inbox, place), place.tag
+        self.place, self.words = place, board_words(inbox, place)
         self._tag_at = self._tag = 0
 
     def await_rows(self, time: int, until: float) -> list[Buffer] | None:
-        session, segment, words, every = self._session, self._segment, self._words, self._every
+        session, segment, words, every = self._session, self.segment, self.words, self._every
         read = time // every if type(every) is int else ordinal(every, time)
-        line = read % self._lines * self._width
-        at, poller = line + self._tag_in_line, session.poller
+        line = read % self.place.lines * self.place.width
+        at, poller = line + self.place.tag, session.poller
         while segment is session.segment and segment.words[self._word] >= 0:
             tag = words[at]
             if words[line] != time:
@@ -41,7 +36,7 @@ class BoardSource:
             if tag & STATE == READY:
                 self._tag_at, self._tag = at, tag
                 try:
-                    return self._inbox.views(words, line, self._bundles)
+                    return self.inbox.views(words, line, self.place.bundles)
                 except (OSError, ValueError):
                     break
             if tag & STATE != PENDING or (left := until - poller.now()) <= 0:
@@ -53,9 +48,9 @@ class BoardSource:
         return None
 
     def is_intact(self) -> bool:
-        segment = self._segment
+        segment = self.segment
         return (
-            self._words[self._tag_at] == self._tag
+            self.words[self._tag_at] == self._tag
             and segment is self._session.segment
             and segment.words[self._word] >= 0
         )

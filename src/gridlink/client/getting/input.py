@@ -72,7 +72,7 @@ class Input:
 
     @property
     def is_usual(self) -> bool:
-        """Whether a `UsualGet` may make the reads after the one that has just been made."""
+        """Whether a plan may make the reads after the one that has just been made."""
         cursor = self.cursor
         return bool(
             self.source

@@ -207,6 +207,12 @@ class ReadCursor:
         self.noted_in, self._noted.time = segment, time
         session.tell_noted(self._noted)
 
+    def passed_natively(self, unread: int) -> None:
+        """A plan has noted the reads before this one, and has told the holders."""
+        assert self.noted_in is not None
+        self.next, self._noted.time = unread, unread - self._every
+        self.receipt = self.noted_in.words, self.word + RETURNED, unread
+
     def heed_alarm(self) -> None:
         """Near hears of the last note only if it has asked to, and once nothing is pinned."""
         segment, holders = self.noted_in, self._session.holders

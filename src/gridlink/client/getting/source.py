@@ -8,8 +8,6 @@ from gridlink.wire.body import Buffer
 class Source(Protocol):
     patience: float
     """How long a rank waits for them, before it asks its holders."""
-    keeps_rows: bool
-    """Whether it has to be told of each read that has `passed`."""
 
     def await_rows(self, time: int, until: float) -> list[Buffer] | None:
         """None if they have not come by then, or will not."""

@@ -38,6 +38,10 @@ class ConvertingAssembler(FrameAssembler):
                     self._fills[name] = (..., *np.nonzero(bare)), number
         self.builds_in_place &= not self._fills
 
+    @property
+    def only_group(self) -> FieldGroupAssembler | None:
+        return None if self._fills else super().only_group
+
     def _conversion(self, field_group: FieldGroupAssembler) -> bytes | None:
         conversions = [
             self._reads[name].conversion

@@ -41,6 +41,14 @@ class Lanes:
         self._poller, self._numbers = poller, count()
         self._lines: dict[Connection, _Line] = {}
 
+    def __contains__(self, connection: object) -> bool:
+        return connection in self._lines
+
+    def is_alone(self, lane: Lane) -> bool:
+        """Whether its connection is open, and carries no other lane."""
+        line = self._lines.get(lane.connection)
+        return line is not None and len(line.lanes) == 1 and not lane.connection.closed
+
     def open(
         self,
         address: str,

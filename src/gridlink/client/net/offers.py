@@ -39,6 +39,10 @@ class Offers:
         self._stored: list[int] = []
         """The tickets of those that wait only for near."""
 
+    @property
+    def are_invited(self) -> bool:
+        return self._near is not None
+
     def offer(self, put: m.Put) -> None:
         """If it is invited. To be called just before it is sent."""
         invited = self._invited.pop(put.output, m.ANY) < put.time

@@ -6,6 +6,7 @@ call left unsent. It may build the next frame. It never runs while a call does.
 
 import threading
 from collections.abc import Callable
+from typing import Protocol
 
 from gridlink.client.net.session import Session
 from gridlink.util.signals import without_signals
@@ -17,17 +18,26 @@ _DOZES = 8
 """In `timeouts.lost`. Any news from near ends a doze, so this is only for a near that is frozen."""
 
 
+class Grants(Protocol):
+    """What has the rank's sockets between the calls that Python serves."""
+
+    def revoke(self) -> None: ...
+
+    def grant(self) -> None: ...
+
+
 class ProgressThread:
     def __init__(
         self,
         session: Session,
         lock: "threading.RLock",
+        plans: Grants,
         busy: Callable[[], bool],
         idle: Callable[[], None],
     ) -> None:
         """`busy` says whether something is still on its way. `idle` is called at each round."""
         self._session, self._busy, self._idle = session, busy, idle
-        self._lock = lock
+        self._lock, self._plans = lock, plans
         self.is_watching = False
         """Whether something was on its way at the last look."""
         self._waker = session.poller.waker()
@@ -84,6 +94,7 @@ class ProgressThread:
             try:
                 if self._stopped:
                     return self._waker.close()
+                self._plans.revoke()
                 poller.wait(0)
                 if poller.now() >= tend_at:
                     tend_at = poller.now() + _ROUND
@@ -93,6 +104,7 @@ class ProgressThread:
                 self._idle()
                 self.watch_if_busy()
                 self._count_calm()
+                self._plans.grant()
             except (OSError, MemoryError):  # The process is at a limit. A later round starts anew.
                 self.is_watching = False
                 self._waker.arm(False)

@@ -1,0 +1,75 @@
+# A usual put or get in one native call
+
+**Problem.** With no disk in its way, the whole job's step took as long as YAC's, and twice a bare probe's. Most of the difference was Python
+that ran for every rank and call. With 30 ranks on a core a bytecode costs about 85 ns, since the caches are cold ([the usual get](the-usual-get.md)).
+
+**Decision.** After Python has served a put or a get, it makes a *plan*, by which C makes the next ones. The messages, the shared words and the
+promises are the same, byte for byte, so no model of the protocol changed. `UsualGet`, the shortcut in Python, is deleted.
+
+## What it gains
+
+The benchmarks are still to be run.
+
+## Who has the rank's state
+
+| Option | Verdict |
+| --- | --- |
+| C reads and writes Python's objects | No. It touches as many cache lines as Python does, and each new rule in Python would need one in C |
+| Drop a plan at each event that could outdate it | No. A forgotten event would give a wrong answer |
+| **Whatever takes the link's lock revokes all plans, and grants them again** | Built. Each grant asks `is_usual` anew. It costs a call that Python serves a loop over the rank's plans |
+
+The brokers' [grants](../src/gridlink/wire/lines.py) follow the same rule.
+
+## Where C stops
+
+C has no error paths of its own. It *declines*, and that must be possible anywhere:
+
+- It queues its frames in the channel's own list, so whatever a full socket has left is Python's to send.
+- It expects one frame from each socket, and compares the bytes. Anything else stays in its buffer, and Python reads it from there.
+- Any news from the near holder, or a new caller, ends the call.
+- A get before its note has changed nothing. After the note it is taken back, as after an interrupt.
+- A put in flight is *adopted*: Python reads its record from the slot, and waits as for its own. Giving it up and repeating it was simpler, but would
+  attach anew for each slow put.
+
+So a new step of a put, such as a wait for a writer thread, needs only a wait that declines when it is late. It belongs between `await_answer` and `commit` in `put.h`.
+
+C calls back for what is rare or the model's own: a new slot, a new frame buffer, frames of several field groups, masked or strided `out`, `keep` and `deliver`.
+The prototype left all those calls to Python, and so every call from C or Fortran.
+
+## Signals
+
+Holding handlers back costs 64 look-ups and four system calls for each call. A native call is a subscript, after which Python runs no handler, so it holds none.
+It runs them itself: before it sleeps, before the note, and just before it returns. The prototype lacked the last of those. A signal that came while the
+note was being sent would then raise in a caller such as `link.get(*arguments)`, with the frame lost and the read made.
+
+A handler that uses the link revokes the plans, and C then declines.
+
+## The simulator
+
+The simulator runs the same C. A rank's `system` replaces its clock, `poll`, `recv` and the futex, and is called between accesses to shared memory, so that
+a rank can be stopped there. C cannot be patched, so the tests undo a rule from those calls: they reopen a closed word just before its swap, or show an old tag again.
+
+One such test first found no breach without the second look at the tag. The news of the neighbour's restart had ended the get first. The test now hides that news.
+
+## What failed
+
+| Trial | Result |
+| --- | --- |
+| Know `out` by its addresses, as `OutForms` does | A model that allocates its arrays anew never built in place. C now checks each array's form, and sorts their extents |
+| Plan only packets that the put's pass makes | Between equal grids the packet is the piece itself, so no put was native |
+| Lend a lane under TLS as soon as it is dialled | C read the handshake's answer, and nobody sent the next flight. The holders served every read |
+| Wait for a lane only after it has announced the read | The first packet was then never looked for |
+
+The prototype's other trials, on the quarter job or the critical path, in ms:
+
+| Trial | Result |
+| --- | --- |
+| Packets travel before the commit, and count after it | Path 14.9 for 15.5, `small` 3.29 for 3.34 |
+| Huge pages for slots | Quarter job 38.4 for 30.0 |
+| A native thread carries `put(wait=False)` | Quarter job 32.4 for 30.0. Lagged coupling 8.9 for 10.1 |
+
+## Left to Python
+
+- `put(wait=False)`, and the call after it while that put is in flight. A native get could finish such a put, since far's answers come in order.
+- A put that waits for credit, fields with `valid`, and packets of 300 kB or more. At that size the kernels outweigh Python.
+- Merges, `between`, months, frames that are built ahead, and lanes that share a connection.

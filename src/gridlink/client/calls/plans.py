@@ -1,0 +1,106 @@
+"""Plans, by which C makes a rank's usual puts and gets, each in one call.
+
+A plan follows a call that Python has served, and ends with its attachment. While the plans are
+*granted*, they count the rank's puts, reads, tickets and slots, and the sockets are theirs. So
+whatever else takes the link's lock begins with `revoke`, and ends with `grant`.
+
+A native call gives up as soon as anything is unusual or late. Python then makes the same get, or
+finishes the put. See journal/native-calls.md.
+"""
+
+from collections.abc import Container
+
+from gridlink.client.calls.get_plan import GetPlan
+from gridlink.client.calls.put_plan import PutPlan
+from gridlink.client.calls.turns import Turns
+from gridlink.client.frame import Frame
+from gridlink.client.getting.input import Input
+from gridlink.client.native.lent import Rank
+from gridlink.client.net.poller import Connection
+from gridlink.client.net.session import Session
+from gridlink.client.out.arrays import OutForms
+from gridlink.client.putting.output import Output
+from gridlink.client.stopwatch import Stopwatch
+
+
+class Plans:
+    def __init__(self, session: Session, turns: Turns, stopwatch: Stopwatch) -> None:
+        self._session, self._turns, self._stopwatch = session, turns, stopwatch
+        self.puts: dict[str, PutPlan] = {}
+        self.gets: dict[str, GetPlan] = {}
+        self._rank: Rank | None = None
+        self._callers: Container[Connection] = ()
+
+    def follow_put(self, output: str, flow: Output) -> None:
+        """Plan the puts after the one that has just been saved, if they are usual."""
+        self._callers, plan = flow.callers, self.puts.get(output)
+        if not (plan and plan.is_current()):
+            self.puts.pop(output, None)
+            if flow.is_usual and PutPlan.can_serve(flow) and (rank := self._attached_rank()):
+                self.puts[output] = PutPlan(rank, self._turns, self._stopwatch, output, flow)
+
+    def follow_get(self, input: str, flow: Input, forms: OutForms, last: Frame) -> None:
+        """Plan the reads after the one that has just given this frame, if they are usual."""
+        if not ((plan := self.gets.get(input)) and plan.is_current()):
+            self.gets.pop(input, None)
+            if flow.is_usual and GetPlan.can_serve(flow) and (rank := self._attached_rank()):
+                self.gets[input] = GetPlan(rank, self._turns, self._stopwatch, flow, forms, last)
+
+    def forget(self) -> None:
+        """Until Python has served each flow again. The plans must have been revoked."""
+        self.puts.clear()
+        self.gets.clear()
+        self._rank = None
+
+    def disown(self) -> None:
+        """In a forked child, which must not touch what its parent has lent."""
+        if self._rank:
+            self._rank.is_granted = False
+        self.forget()
+
+    def grant(self) -> None:
+        session, rank = self._session, self._rank
+        if rank is None or rank.is_granted or not (self.puts or self.gets):
+            return
+        if session.segment is not rank.segment:
+            return self.forget()
+        if session.calls or session.fatal or session.has_aborted or session.vouching.owed:
+            return
+        if session.poller.backlogs or not rank.far.channel.is_between_frames():
+            return
+        for put in self.puts.values():
+            put.renew()
+        for get in self.gets.values():
+            get.renew()
+        # Packets wait in their sockets. So does what a known consumer says, until Python looks.
+        unwatched = {rank.far.connection}, session.lanes, self._callers
+        rank.others = session.poller.descriptors(*unwatched)
+        rank.ticket = session.ticket
+        rank.commits, rank.taken, rank.freed = rank.segment.counts
+        rank.is_granted, rank.needs_python = True, False
+
+    def revoke(self) -> None:
+        """Take in what the plans have done. A put or get that they have left unreturned is void."""
+        if (rank := self._rank) is None or not rank.is_granted:
+            return
+        rank.is_granted = False
+        self._session.ticket = rank.ticket
+        rank.segment.counts = rank.commits, rank.taken, rank.freed
+        plans: list[PutPlan | GetPlan] = [*self.puts.values(), *self.gets.values()]
+        if not (used := [plan for plan in plans if plan.is_used]):
+            return
+        for plan in used:
+            plan.take_in()
+        for wire in rank.far, rank.near, *(lane for plan in used for lane in plan.wires):
+            wire.hand_back()
+        for plan in used:
+            if isinstance(plan, PutPlan):
+                plan.give_up_unreturned()
+
+    def _attached_rank(self) -> Rank | None:
+        session = self._session
+        if self._rank and self._rank.segment is not session.segment:
+            self.forget()
+        if self._rank is None and session.segment and not session.fatal:
+            self._rank = Rank(session, self._turns, self._stopwatch)
+        return self._rank

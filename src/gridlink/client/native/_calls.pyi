@@ -1,0 +1,152 @@
+from collections.abc import Callable
+from typing import Any
+
+from numpy.typing import NDArray
+
+from gridlink.client.frame import Frame
+
+_Array = NDArray[Any]
+_Template = tuple[bytes, ...]
+
+class Turns:
+    acquire: Callable[[bool], bool]
+    release: Callable[[], None]
+    queue: list[Any]
+    handovers: dict[Any, int]
+    depth: int
+    """The calls of the thread that has the lock."""
+
+class Times:
+    in_calls: float
+    waited: float
+    """By native calls. Each flow counts what Python has waited."""
+    ended: float
+    time: int
+    """When the last call returned, and its model time."""
+    latest: int
+    tell_at: float
+    step_at: float
+    """From these on, any call, or one that passes `latest`, is to be counted by Python."""
+    native_puts: int
+    native_gets: int
+
+class Wire:
+    descriptor: int
+    unsent: list[Any]
+    flush: Callable[[], bool]
+    """It runs no Python code, so no handler can break it off."""
+    cipher: object | None
+    packet: _Template
+    route: object
+    """Of an incoming lane: its `packets` and `next`."""
+    buffer: _Array
+    """For what it reads. An outgoing lane's packets are made in it, unless they are the piece."""
+    is_stuck: bool
+    """Its socket was full or broken."""
+    def take_unused(self) -> bytes: ...
+
+class Rank:
+    turns: Turns
+    times: Times
+    near: Wire
+    far: Wire
+    others: tuple[Any, ...]
+    """The descriptors on which anything that comes is news for Python."""
+    system: object | None
+    """A simulator's clock, sockets and signals."""
+    words: _Array
+    homes: dict[int, list[int]]
+    ticket: int
+    commits: int
+    taken: int
+    freed: int
+    commits_word: int
+    freed_word: int
+    throttled_word: int
+    pinned_word: int
+    commit_ring: int
+    freed_ring: int
+    slots: int
+    is_granted: bool
+    needs_python: bool
+    """A call has left something undone, so Python is to serve the next."""
+
+class Put:
+    rank: Rank
+    names: tuple[str, ...]
+    write: object
+    program: object
+    form: tuple[Any, ...]
+    rows: bytes
+    lanes: tuple[Wire, ...]
+    spares: list[int]
+    prepared: dict[int, tuple[_Array, _Array, list[Any]]]
+    file: object
+    descriptor: int
+    least_in_file: int
+    put: _Template
+    stored: _Template
+    doorbell: _Template
+    time: int
+    """The put that it is ready for, or -1."""
+    period: int
+    until: int
+    held_from: int
+    credit_word: int
+    extent: int
+    patience: float
+    is_used: bool
+    """Since the plans were granted."""
+    unreturned: int
+    """The time of a put that was sent and has not returned, or -1."""
+    slot: int
+    """That of the put in flight, or -1."""
+    record_size: int
+    sizes: list[int]
+    began: float
+    is_cut_off: bool
+    """The far holder has answered, but near could not be given the put."""
+    def __getitem__(self, call: tuple[Any, Any], /) -> bool | None: ...
+
+class Get:
+    rank: Rank
+    confirm: _Template
+    okay: _Template
+    noted: _Template
+    unchanged: object
+    forms: dict[str, Any]
+    builds_in_place: bool
+    lanes: tuple[Wire, ...]
+    board: _Array | None
+    board_words: object
+    bundles: tuple[int, ...]
+    inbox: object
+    lines: int
+    width: int
+    tag_in_line: int
+    program: object | None
+    finish: object
+    conversion: bytes | None
+    pool: Any
+    fingerprint: object
+    planes: tuple[str, ...]
+    frame_type: type
+    frame_state: dict[str, Any]
+    fraction_of: object
+    window_first: int
+    window_last: int
+    time: int
+    """The read that it is ready for, or -1."""
+    every: int
+    note_word: int
+    receipt_word: int
+    alarm_word: int
+    patience: float
+    is_used: bool
+    """Since the plans were granted."""
+    awaited: int
+    began: float
+    """The last read that it has tried, and when."""
+    unreturned: int
+    """The time of a read that is noted and has no receipt, or -1."""
+    def __getitem__(self, call: tuple[Any, Any, Any, Any], /) -> Frame | None: ...

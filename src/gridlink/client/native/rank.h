@@ -1,0 +1,122 @@
+/* What all native calls of a rank share: their turn, their clock, and the signals' handlers.
+ *
+ * A function that returns false or NULL with no error set *declines*: Python is to make the call,
+ * or to finish it. `_calls.pyi` describes the fields that Python sets.
+ */
+
+typedef long long Number;
+
+typedef struct {
+    PyObject_HEAD
+    PyObject *acquire, *release, *queue, *handovers;
+    Number depth;
+} Turns;
+
+typedef struct {
+    PyObject_HEAD
+    double in_calls, waited, ended, tell_at, step_at;
+    Number time, latest, native_puts, native_gets;
+} Times;
+
+typedef struct Wire Wire;
+
+typedef struct {
+    PyObject_HEAD
+    Turns *turns;
+    Times *times;
+    Wire *near, *far;
+    PyArrayObject *words;
+    PyObject *others, *homes, *system;
+    Number ticket, commits, taken, freed;
+    Number commits_word, freed_word, throttled_word, pinned_word, commit_ring, freed_ring, slots;
+    char is_granted, needs_python;
+} Rank;
+
+#define NAMES(X) \
+    X(account) X(build) X(check) X(fields) X(fill) X(finish) X(flags) X(made) X(memory) X(next) X(now) \
+    X(packets) X(prepare) X(run_handlers) X(take_buffer) X(time) X(window) \
+    X(_fields) X(_fraction) X(_spares)
+#define DECLARE(name) PyObject *name;
+static struct { NAMES(DECLARE) } names;
+
+static void drop(void *variable) { Py_XDECREF(*(PyObject **)variable); }
+/* A reference that ends with its variable. */
+#define OWNED __attribute__((cleanup(drop))) PyObject
+
+#define CALL(function, ...) \
+    PyObject_Vectorcall(function, (PyObject *[]){__VA_ARGS__}, sizeof((PyObject *[]){__VA_ARGS__}) / sizeof(void *), NULL)
+#define CALL_METHOD(self, name, ...) \
+    PyObject_VectorcallMethod(names.name, (PyObject *[]){(PyObject *)(self), __VA_ARGS__}, \
+                              sizeof((PyObject *[]){NULL, __VA_ARGS__}) / sizeof(void *), NULL)
+
+static bool succeeded(PyObject *result) { return Py_XDECREF(result), result != NULL; }
+static bool gave_true(PyObject *result) { return succeeded(result) && result == Py_True; }
+
+static int64_t *word_at(const Rank *rank, Number at) { return (int64_t *)PyArray_DATA(rank->words) + at; }
+static int64_t load_word(const int64_t *word) { return __atomic_load_n(word, __ATOMIC_SEQ_CST); }
+static void store_word(int64_t *word, int64_t value) { __atomic_store_n(word, value, __ATOMIC_SEQ_CST); }
+
+static bool swap_word(int64_t *word, int64_t old, int64_t new) {
+    return __atomic_compare_exchange_n(word, &old, new, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
+}
+
+/* Bytes of an array, or of other memory that `owner` keeps alive. */
+static PyObject *view_of(PyObject *owner, char *memory, npy_intp size) {
+    PyObject *array = PyArray_New(&PyArray_Type, 1, &size, NPY_UINT8, NULL, memory, 0, NPY_ARRAY_CARRAY_RO, NULL);
+    if (array) ((PyArrayObject_fields *)array)->base = Py_NewRef(owner);
+    return array;
+}
+
+static bool is_simulated(const Rank *rank) { return rank->system != Py_None; }
+
+static double now(const Rank *rank) {
+    struct timespec time;
+    if (!is_simulated(rank)) return clock_gettime(CLOCK_MONOTONIC, &time), time.tv_sec + 1e-9 * time.tv_nsec;
+    OWNED *seconds = PyErr_Occurred() ? NULL : CALL_METHOD(rank->system, now);
+    return seconds ? PyFloat_AsDouble(seconds) : 0;
+}
+
+/* A process may be stopped anywhere. These are the places at which a simulator does that. */
+#define MAY_STOP(rank, within, before) (!is_simulated(rank) || succeeded(PyObject_CallMethod((rank)->system, #within, "s", before)))
+
+/* A handler may raise, or use the link, which revokes the plans. So may one in any call to Python. */
+static bool run_handlers(Rank *rank) {
+    bool ran = is_simulated(rank) ? succeeded(CALL_METHOD(rank->system, run_handlers)) : !PyErr_CheckSignals();
+    return ran && rank->is_granted;
+}
+
+/* Takes the link's lock, if no other call has it or waits for it, and the plan is for this time. */
+static bool begin_turn(Rank *rank, PyObject *time, const Number *planned) {
+    Turns *turns = rank->turns;
+    int is_huge;
+    if (!rank->is_granted || !PyLong_CheckExact(time)) return false;
+    const Number wanted = PyLong_AsLongLongAndOverflow(time, &is_huge);
+    if (wanted < 0 || wanted != *planned || PyList_GET_SIZE(turns->queue)) return false;
+    if (!gave_true(CALL(turns->acquire, Py_False))) return false;
+    if (!turns->depth && !rank->needs_python && !PyDict_GET_SIZE(turns->handovers)) return turns->depth = 1, true;
+    return succeeded(PyObject_CallNoArgs(turns->release)), false;
+}
+
+/* Gives the result, None for a call that has declined, or NULL for an error. */
+static PyObject *end_turn(Rank *rank, PyObject *result) {
+    PyObject *kind, *error, *traceback;
+    PyErr_Fetch(&kind, &error, &traceback);
+    rank->turns->depth = 0;
+    succeeded(PyObject_CallNoArgs(rank->turns->release));
+    PyErr_Restore(kind, error, traceback);
+    return result || kind ? result : Py_NewRef(Py_None);
+}
+
+/* Counts a call's time, as `Stopwatch.account` does. About once a second, that has more to do. */
+static bool account(Rank *rank, void *plan, double began, PyObject *time) {
+    Times *times = rank->times;
+    const double ended = now(rank);
+    const Number reached = PyLong_AsLongLong(time);
+    if (ended >= times->tell_at || (reached > times->latest && ended >= times->step_at)) {
+        OWNED *seconds = PyFloat_FromDouble(began);
+        return seconds && succeeded(CALL_METHOD(plan, account, seconds, time));
+    }
+    times->in_calls += ended - began, times->ended = ended;
+    times->time = reached, times->latest = Py_MAX(times->latest, reached);
+    return true;
+}
