@@ -37,6 +37,7 @@ lint: .venv/installed-for-tests
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 	$(BIN)/python -m tests.release_names
+	$(BIN)/python -m tests.imports_of_tests
 
 bench: .venv/installed
 	$(BIN)/python -m benchmarks.exchange $(ARGS)

@@ -19,8 +19,8 @@ top-level statements, all but 37 kept their syntax tree. Those 37 name a path or
 Two things escape such a script: imports inside the text of a model's script, and a test that patches its own
 `globals()` for a helper that has moved. Comparing the statements showed the first kind, and a search the second.
 
-Ruff's `banned-api` takes no pattern such as `test_*`, and neither does import-linter. So the feature folders hold
-nothing but tests, and each folder is banned whole.
+Ruff's `banned-api` takes no pattern such as `test_*`, and neither does import-linter. Banning each feature's folder whole
+left out the simulator's, which also has helpers. So `tests/imports_of_tests.py` looks for such imports. It finds 596 in 0.7.0.
 
 Most of the new support modules serve two or three test files. They were not merged, since many define the same
 names (`job`, `text`, `GRID`) with other meanings, and the move was to change no test.
