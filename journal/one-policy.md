@@ -58,6 +58,20 @@ an hour at the month's end worked in 0.7.0, and would now be killed twice and bl
 The first build looked at a component's own limit only while some call waited for it. A reader that hung at its last step then held the job for ever.
 A job with such a limit now takes a survey four times within it.
 
+## Stragglers
+
+One slow rank made every step 20 times slower, while `status` said that nobody was held up. Each rank is now compared with its own past, in windows of a sixth of `lost`.
+
+| Choice | Why |
+| --- | --- |
+| Only its own computing counts | Time inside Gridlink also grows with another machine's slow disk. And ranks that move leave their shard behind, so a move would not mend a slow link |
+| Three windows in a row, and the worst is not counted | The step that writes restart files is long, and comes just when a move looks free |
+| The step itself must have slowed | A rank that only waits less than before costs nothing |
+| No move if the component has slowed on several machines, unless a speed test names one | Ranks wait for each other in MPI, and that passes for computing |
+
+On six simulated Slurm nodes with the default timeouts, one node's ranks went from 29 steps a second to 1.9. Status named them within 40 s, and they moved after about 85 s,
+with a stall of 2.7 s. In 0.7.0 they stayed.
+
 ## Checked
 
 `tests/simulator/launching.py` runs the real loop against the real coordinator, with late reports, and with the usual faults besides hangs, hidden

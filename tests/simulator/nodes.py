@@ -59,7 +59,7 @@ def job(story, *, spares=1, recover_together=False, memory=None, seed=0, pace=0.
     """`settings` are the run's, but for `steps` and the ocean's `checkpoint_every`."""
     every, steps = settings.pop("checkpoint_every", 4), settings.pop("steps", 14)
     components = {
-        "ocean": component(2, "air", checkpoint_every=4, lag=1),
+        "ocean": component(2, "air", checkpoint_every=every or 4, lag=1),
         "air": component(2, "ocean", checkpoint_every=4),
         "archive": component(1, "ocean", produces=False, max_behind=2),
     }

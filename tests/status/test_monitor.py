@@ -126,6 +126,17 @@ def test_a_wait_is_news_only_when_the_model_is_three_steps_late(waiter, idle, fi
     assert overview(RUN, held).findings[0].text == first
 
 
+def test_a_rank_that_has_slowed_comes_before_those_that_it_makes_late():
+    held = status()
+    held.ranks[7].slowdown, held.ranks[7].host = 20.0, "n3"
+    held.causes = [Cause(kind="behind", component="viewer", rank=0, time=0, text="late")]
+    assert [each.text for each in overview(RUN, held).findings] == [
+        "ocean rank 7, on host n3, computes so slowly that its steps take 20.0 times as long as "
+        "before.",
+        "late",
+    ]
+
+
 def test_a_fault_that_holds_nobody_yet_is_not_called_well():
     hurt = status()
     hurt.ranks[7].state, hurt.ranks[7].host, hurt.ranks[9].holders = "lost", "n3", ["b0"]

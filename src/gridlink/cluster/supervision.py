@@ -53,6 +53,7 @@ class JobSupervision:
         self._now = self._record.now if self._record else 0.0
         self._heard = self._record.heard if self._record else 0
         self._heard_at = self._now if self._record else -inf
+        self._surveyed_at = self._now
         self._exits: dict[TaskKey, tuple[Process, float]] = {}
         """Each as it was last reported, and since when it has been so."""
         self._commit: tuple[float | None, int] = None, 0
@@ -79,7 +80,7 @@ class JobSupervision:
         if self.begins_job(request) or not self._needs_survey(request):
             return self._take_turn(request, send, None)
         assert self._record
-        stops = self._record.stops
+        stops, self._surveyed_at = self._record.stops, self._now
 
         def surveyed(status: Status) -> None:
             missing, hung = self._registry.missing(), self._hangs.found
@@ -109,7 +110,10 @@ class JobSupervision:
         restarts = not self._record.is_starting_over and self._has_pending()
         has_trouble = bool(self._registry.missing() or self._hangs.found)
         has_trouble |= self._machines.needs_survey(self._record)
-        return restarts or has_trouble or self._hangs.is_look_due(self._now)
+        is_due = self._hangs.is_look_due(self._now)
+        if len(request.report.machines) > 1:  # Only surveys show a rank's pace.
+            is_due |= self._now >= self._surveyed_at + self._collector.stragglers.window / 2
+        return restarts or has_trouble or is_due
 
     def _has_pending(self) -> bool:
         assert self._record
@@ -117,7 +121,7 @@ class JobSupervision:
 
     def _mind_roots(self, roots: list[Root], findings: Findings) -> None:
         """Without a launcher, nobody would restart a rank, so its partners get their error."""
-        record, run = self._record, self._view.run
+        record, run, self._surveyed_at = self._record, self._view.run, self._now
         is_heard = self._now - self._heard_at < max(self._view.spec.lost, LEAST_PATIENCE)
         if record and record.fence == run.fence and is_heard:
             tasks = {task.key: task for task in record.tasks}
@@ -178,6 +182,16 @@ class JobSupervision:
             spared=self._registry.spared,
             is_replayable=self._generations.is_replayable(),
             losses=self._machines.look(report, record, survey, self._now),
+            stragglers={
+                key: each
+                for key, each in self._collector.stragglers.found.items()
+                if not self._registry.is_replaced(*key, each.life)
+            },
+            slow_shares=[
+                self._brokers.known[name].card.share
+                for name, slowness in self._brokers.slow.items()
+                if slowness == "processor"
+            ],
             time_left=report.time_left,
             next_cut_needs=self._pace.next_cut_needs(self._now) if report.time_left else 0.0,
         )

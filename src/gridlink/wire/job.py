@@ -80,6 +80,8 @@ class ComponentTries(Struct):
     """Its last own failure, however long ago."""
     not_before: float = 0.0
     """When its pause ends."""
+    has_moved_for_speed: bool = False
+    """It does so once in a job, since its own work may be what has grown."""
     cleared: dict[int, int] = {}
     """By rank, the last replaced life. No close of that life can mislead a reader any more."""
 
@@ -136,6 +138,8 @@ class JobRecord(Struct, kw_only=True):
     """The bytes that a machine needs, once the ranks that have doubled up on it have grown."""
     named: list[str] = []
     """The missing machines that the log has named."""
+    slow: list[str] = []
+    """The machines that it has called slow."""
     rewind_from: int | None = None
     """The history that is to be abandoned. No task starts until it has been."""
     is_starting_over: bool = False

@@ -88,6 +88,8 @@ class RankStatus(Struct, kw_only=True):
     """Its last life joined before the brokers last started, or the run was rewound."""
     suspended: bool = False
     """Its process is known to be stopped, by a signal or a debugger."""
+    slowdown: float = 0.0
+    """If its own computing has lately slowed its steps: how many times as long they now take."""
 
 
 class InputStatus(Struct, kw_only=True):

@@ -217,6 +217,14 @@ def _findings(status: Status, causes: Sequence[Cause], exposed: int) -> list[Fin
         Finding("slow" if cause.kind in ("computing", "behind") else "fault", cause.text)
         for cause in causes[:MOST_FINDINGS]
     ]
+    if stragglers := [rank for rank in status.ranks if rank.slowdown]:
+        first = max(stragglers, key=lambda rank: rank.slowdown)
+        text = (
+            f"{first.component} rank {first.rank}, on host {first.host}, computes so slowly that "
+            f"its steps take {first.slowdown:.1f} times as long as before"
+        )
+        faults = sum(finding.severity == "fault" for finding in found)
+        found.insert(faults, Finding("slow", text + _others(stragglers, "rank")))
     if slow := [broker for broker in status.brokers if broker.slow]:
         faults = sum(finding.severity == "fault" for finding in found)
         found.insert(faults, Finding("slow", slow_machine(slow[0]) + _others(slow, "machine")))

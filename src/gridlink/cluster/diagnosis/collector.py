@@ -7,6 +7,7 @@ from gridlink.cluster import membership
 from gridlink.cluster.diagnosis.headway import HeadwayLog
 from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root, Waiter
 from gridlink.cluster.diagnosis.status import overview
+from gridlink.cluster.diagnosis.stragglers import Stragglers
 from gridlink.cluster.diagnosis.wait_graph import GRAVITY, Memory, WaitForGraph
 from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
@@ -47,6 +48,7 @@ class WaitCollector:
         self._view, self._brokers, self._registry = view, brokers, registry
         self._name, self._reasons = name, reasons
         self.headway = HeadwayLog(brokers)
+        self.stragglers = Stragglers(view)
         self.mind_roots: Callable[[list[Root], Findings], None] = lambda *_: None
         """It sees each whole survey first, and may put off the errors of those who wait."""
         self._round = 0
@@ -182,6 +184,7 @@ class WaitCollector:
         graph = WaitForGraph(self._view, self._registry, findings, self._memory)
         roots, self._memory = graph.roots(), graph.memory
         if not partial:
+            self.stragglers.note(findings.ranks)
             self.mind_roots(roots, findings)
         groups = _grouped(roots)
         self._calm = bool(roots) and all(root.kind in _CALM for root in roots)
@@ -196,6 +199,9 @@ class WaitCollector:
             status = overview(
                 self._view, self._brokers, self._registry, self._name, findings, found
             )
+            for rank in status.ranks:
+                if straggler := self.stragglers.found.get((rank.component, rank.rank)):
+                    rank.slowdown = straggler.slowdown
             for answer in inquirers:
                 answer(status)
 

@@ -1,9 +1,10 @@
 """What the coordinator knows of a job at one instant. The policy only reads it."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from gridlink.cluster.diagnosis.stragglers import Straggler
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo
@@ -90,6 +91,9 @@ class Facts:
     is_replayable: bool
     """Some steps are lost, and a `RollBack` would have them put again."""
     losses: Losses
+    stragglers: Mapping[Rank, Straggler]
+    slow_shares: Collection[str]
+    """Of the machines whose brokers have been tested, and have slow processors."""
     time_left: float | None
     next_cut_needs: float
     """Seconds, at the best pace of this job. It is 0 unless a cut has just been made."""

@@ -158,7 +158,7 @@ def _try_again(turn: Turn, failure: _Failure) -> None:
         if same := _alike(turn, crash):
             tries.not_before = same[0].at + _pause(turn)
         if same or any(each.machine == crash.machine for each in tries.crashes):
-            turn.avoid(crash.machine)
+            turn.avoid(crash.machine, f"Ranks keep failing on {crash.machine}.")
         tries.crashes.append(crash)
     turn.restart(task, failure.needs_rewind)
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from itertools import groupby
 
-from gridlink.cluster.policy import exits, failures, machines
+from gridlink.cluster.policy import exits, failures, machines, stragglers
 from gridlink.cluster.policy.facts import Facts
 from gridlink.cluster.policy.false_ends import FalseEnds
 from gridlink.cluster.policy.turn import Act, Turn
@@ -145,5 +145,6 @@ RULES: tuple[Callable[[Turn], None], ...] = (
     failures.mind_failures,
     exits.finish_tasks,
     mind_time_limit,
+    stragglers.mind_stragglers,
     start_pending,
 )

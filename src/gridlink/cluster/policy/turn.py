@@ -186,8 +186,8 @@ class Turn:
     def can_leave(self, machine: str) -> bool:
         return bool(machine and (machine in self.record.heirs or self.spare_for(machine)))
 
-    def avoid(self, machine: str) -> None:
+    def avoid(self, machine: str, why: str) -> None:
         """Give the machine an heir, if there is a spare. Its ranks move at their next start."""
         if machine and machine not in self.record.heirs and (spare := self.spare_for(machine)):
             self.record.heirs[machine] = spare
-            self.say(f"Ranks keep failing on {machine}. {spare} takes its place.")
+            self.say(f"{why} {spare} takes its place.")
