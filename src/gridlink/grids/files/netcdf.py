@@ -24,7 +24,7 @@ from gridlink.grids.files.missing import (
     is_out_of_range,
     with_its_sign,
 )
-from gridlink.grids.mapped import depend_on
+from gridlink.grids.mapped import LARGE, depend_on
 from gridlink.grids.marks import as_numbers
 from gridlink.util.file_versions import Version, file_version
 from gridlink.util.wording import suggestion
@@ -248,7 +248,10 @@ def _check_format(path: Path) -> classic.Image | None:
                     return classic.check(stream, magic[3], length)
             if hdf5.is_hdf5(stream):
                 with _reading(path):
-                    _check_heaps(path, file_version(path))
+                    if length < LARGE:  # It may be rewritten within one tick of the clock.
+                        hdf5.check_heaps(stream, length)
+                    else:
+                        _check_heaps(path, file_version(path))
                 return None
     except OSError as error:
         raise ConfigError(f"{path}: cannot be read: {error.strerror}.") from error
