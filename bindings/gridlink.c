@@ -71,6 +71,39 @@ static PyObject *list_of(const sequence *from) {
     return list;
 }
 
+/* All that `field_of` looks at, as bytes. */
+static PyObject *key_of(const gridlink_field *fields, int count) {
+    enum { FIXED = 3 * sizeof(gridlink_array) + 1 + sizeof(double) };
+    size_t size = 0;
+    for (int n = 0; n < count; n++) size += FIXED + strlen(fields[n].name ? fields[n].name : "") + 1;
+    PyObject *key = PyBytes_FromStringAndSize(NULL, size);
+    char *at = key ? PyBytes_AS_STRING(key) : NULL;
+    for (const gridlink_field *field = fields; key && field < fields + count; field++) {
+        const gridlink_array *arrays[] = {&field->values, &field->valid, &field->fraction};
+        memset(at, 0, FIXED);
+        for (int n = 0; n < 3; n++, at += sizeof(gridlink_array))
+            if (arrays[n]->type != GRIDLINK_ABSENT) memcpy(at, arrays[n], sizeof(gridlink_array));
+        if ((*at++ = field->has_fill)) memcpy(at, &field->fill, sizeof(double));
+        at = stpcpy(at + sizeof(double), field->name ? field->name : "") + 1;
+    }
+    return key;
+}
+
+/* A model gives the same fields at every step, so their lists are kept. Python never changes one. */
+static PyObject *fields_of(const sequence *from) {
+    enum { MOST_KEPT = 1024 };
+    static PyObject *kept;
+    if (!kept && !(kept = PyDict_New())) return NULL;
+    PyObject *key = key_of(from->items, from->items ? from->count : 0);
+    PyObject *list = key ? Py_XNewRef(PyDict_GetItem(kept, key)) : NULL;
+    if (key && !list && (list = list_of(from))) {
+        if (PyDict_GET_SIZE(kept) >= MOST_KEPT) PyDict_Clear(kept);
+        if (PyDict_SetItem(kept, key, list)) Py_CLEAR(list);
+    }
+    Py_XDECREF(key);
+    return list;
+}
+
 /* Results ------------------------------------------------------------------------------------- */
 
 static void take_grid(PyObject *result, void *into) {
@@ -223,7 +256,7 @@ gridlink_status gridlink_put_nowait(gridlink_link *link, const char *output, int
                                     const gridlink_field fields[], gridlink_receipt *receipt) {
     *receipt = 0;
     return gridlink_call(take_integer, receipt, "put_nowait", "(O&O&LO&)", handle_of, link, text_of,
-                         output, (long long)t, list_of, SEQUENCE(field_of, fields, count));
+                         output, (long long)t, fields_of, SEQUENCE(field_of, fields, count));
 }
 
 gridlink_status gridlink_wait(gridlink_receipt receipt) {
@@ -233,13 +266,13 @@ gridlink_status gridlink_wait(gridlink_receipt receipt) {
 gridlink_status gridlink_put(gridlink_link *link, const char *output, int64_t t, int count,
                              const gridlink_field fields[]) {
     return gridlink_call(NULL, NULL, "put", "(O&O&LO&)", handle_of, link, text_of, output,
-                         (long long)t, list_of, SEQUENCE(field_of, fields, count));
+                         (long long)t, fields_of, SEQUENCE(field_of, fields, count));
 }
 
 gridlink_status gridlink_get(gridlink_link *link, const char *input, int64_t t, int count,
                              const gridlink_field fields[], double timeout) {
     return gridlink_call(NULL, NULL, "get", "(O&O&LO&d)", handle_of, link, text_of, input,
-                         (long long)t, list_of, SEQUENCE(field_of, fields, count), timeout);
+                         (long long)t, fields_of, SEQUENCE(field_of, fields, count), timeout);
 }
 
 static gridlink_status drop_if_ended(gridlink_link **link, gridlink_status status) {

@@ -137,6 +137,17 @@ def test_a_get_that_waits_long_is_named_and_then_served(story, delivery):
     until_native(ocean, air)
 
 
+def test_a_read_that_has_timed_out_is_no_longer_polled_once_it_is_made(story):
+    _, ocean, air = linked(story, delivery="bundled")
+    t = next(until_native(ocean, air))
+    with pytest.raises(gridlink.Timeout):
+        air.get("ocean", t, timeout=0)
+    put(ocean, t)
+    wait_until(lambda: air.next_time("ocean") and not air._session.calls)  # It grants the plans.
+    read(air, t)
+    assert not air._session.polls
+
+
 @deliveries
 @pytest.mark.parametrize("holder", [0, 1], ids=["near", "far"])
 def test_a_native_put_is_finished_across_a_failover(story, delivery, holder):

@@ -150,7 +150,7 @@ def its_neighbour_goes_back(world, _):
         sleep(0.2)
 
 
-def in_a_read(meanwhile, delivery="bundled", time=3):
+def in_a_read(meanwhile, delivery="bundled", time=3, news_is_late=True):
     def reach(world):
         air = after(world, AIR, "put", time, pause=True)
         sleep(1)
@@ -164,7 +164,7 @@ def in_a_read(meanwhile, delivery="bundled", time=3):
         scenario.homes["air", 1] = scenario.homes[AIR]
     scenario.timeouts = (None,)
     # The news of that restart would end a native get. It may as well come only after the get.
-    is_late = meanwhile is its_neighbour_goes_back
+    is_late = news_is_late and meanwhile is its_neighbour_goes_back
     with patch.object(Port, "descriptors", lambda *_: ()) if is_late else nullcontext():
         return at_each_point(scenario, reach, READ, meanwhile)
 
@@ -196,6 +196,11 @@ def test_a_rank_stops_anywhere_in_reading_the_board_and(meanwhile, time):
 def test_a_rank_stops_anywhere_in_reading_its_packets_and(meanwhile, time):
     places = in_a_read(meanwhile, "direct", time)
     assert "swap" in places and ("NativeSystem" in places) == (Input.is_usual is not False)
+
+
+@pytest.mark.parametrize("read", [3, IN_PLACE])
+def test_the_news_of_a_restart_comes_anywhere_in_a_native_get(read):
+    in_a_read(its_neighbour_goes_back, time=read, news_is_late=False)
 
 
 def a_successor_reads_on(world, _):

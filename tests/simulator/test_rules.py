@@ -1,5 +1,8 @@
 """Each rule of the protocol: the sequence that it closes, and the breach without it."""
 
+from dataclasses import replace
+from functools import partial
+
 import pytest
 
 from gridlink import errors
@@ -113,13 +116,13 @@ def _from_its_own_file(**air):
 
 
 @case(_from_its_own_file(produces=False), mutations.asking_is_not_recorded, "skip")
-def consumer_dies_between_its_get_and_its_report(world):
+def consumer_dies_between_its_get_and_its_report(world, time=_SHORT_WAY):
     world.start()
-    air = after(world, AIR, "get", _SHORT_WAY - 1)
-    with holding(world, m.Noted, lambda end, noted: (end.process, noted.time) == (air, _SHORT_WAY)):
-        after(world, AIR, "get", _SHORT_WAY)
+    air = after(world, AIR, "get", time - 1)
+    with holding(world, m.Noted, lambda end, noted: (end.process, noted.time) == (air, time)):
+        after(world, AIR, "get", time)
         faults.crash_rank(world, AIR, 0)
-        after(world, AIR, "get", _SHORT_WAY + 1)
+        after(world, AIR, "get", time + 1)
     world.finish()
 
 
@@ -135,9 +138,9 @@ def consumer_dies_with_its_broker_after_a_get_that_its_put_had_asked_for(world):
 
 
 @case(one_way(resumes=("last",), air={"produces": False}), mutations.no_fence, "^zombie")
-def zombie_asks_for_the_next_read_while_its_successor_repeats_the_last(world):
+def zombie_asks_for_the_next_read_while_its_successor_repeats_the_last(world, time=_SHORT_WAY):
     world.start()
-    zombie = after(world, AIR, "get", _SHORT_WAY - 1, pause=True)
+    zombie = after(world, AIR, "get", time - 1, pause=True)
     world.start_rank(AIR)
     with holding(world, m.Get, lambda end, _: end.process is world.ranks[AIR]) as asking:
         expect(lambda: asking)
@@ -303,3 +306,15 @@ def test_without_its_rule_a_breach_is_found_when(case, monkeypatch):
     case.mutation(monkeypatch)
     with pytest.raises(Breach, match=case.breach):
         case.play()
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        consumer_dies_between_its_get_and_its_report,
+        zombie_asks_for_the_next_read_while_its_successor_repeats_the_last,
+    ],
+)
+def test_the_promises_hold_also_at_a_read_that_may_go_by_the_log_when(script):
+    (found,) = [each for each in case if each.script is script]
+    replace(found, script=partial(script, time=3)).play()

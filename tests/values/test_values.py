@@ -138,6 +138,7 @@ def test_direct_packets_and_the_holders_bundles_give_the_same_bits(story, monkey
         return real_frame(assembler, t, layout, *rest)
 
     monkeypatch.setattr(FrameAssembler, "frame", frame)
+    monkeypatch.setattr(FrameAssembler, "only_group", None)  # So C too calls `frame`.
     sources, targets = split(FINE, "blocks", 4), split(COARSE, "strips", 3)
     found, direct_reads = {}, {}
     for delivery in ("bundled", "direct"):

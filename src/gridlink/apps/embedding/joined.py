@@ -96,7 +96,8 @@ class Joined:
         self._bundles: dict[str, _Bundle] = {}
         self._receipts: dict[str | None, int] = {}
         """Of each output's last put, and under None of the last checkpoint, if it did not wait."""
-        self._last: dict[str, _Read] = {}
+        self._last: dict[str, tuple[Any, ...]] = {}
+        """By input, the parts of a `_Read`."""
 
     def put(self, output: str, t: int, fields: list[Field], wait: bool) -> int:
         """Returns the number of a receipt, unless it waits."""
@@ -126,14 +127,19 @@ class Joined:
 
     def get(self, input: str, t: int, fields: list[Field], timeout: float | None) -> None:
         bundle = self._bundle("get", input, t, fields)
-        out, deliver = bundle.in_place or None, partial(self._deliver, input, bundle)
+        out = bundle.in_place or None
+        # Any `deliver` spares the frame a copy of its own, and a built-in one runs no Python.
+        has_more = bundle.copied or bundle.fills or bundle.valid or bundle.fractions
+        deliver = partial(self._deliver, bundle) if has_more else id
         if bundle.shared:
             keep = partial(_refuse_unequal, bundle)
-            self.link.get(input, t, timeout, out, keep=keep, deliver=deliver)
+            frame = self.link.get(input, t, timeout, out, keep=keep, deliver=deliver)
         else:
-            self.link.get(input, t, timeout, out, deliver=deliver)
+            frame = self.link.get(input, t, timeout, out, deliver=deliver)
+        # This calls nothing, so no handler can raise now that the read is made.
+        self._last[input] = frame.window, frame.repeated, frame._budgets or {}, frame._parts or {}
 
-    def _deliver(self, input: str, bundle: _Bundle, frame: Frame) -> None:
+    def _deliver(self, bundle: _Bundle, frame: Frame) -> None:
         for name, values in bundle.copied.items():
             values[...] = frame._fields.get(name, np.nan)  # Missing cells hold NaN.
         for name, fill in bundle.fills.items():
@@ -142,9 +148,6 @@ class Joined:
             set_truths(valid, _validity(frame, bundle, name, "valid"), self._truth)
         for name, fraction in bundle.fractions.items():
             fraction[...] = _validity(frame, bundle, name, "fraction")
-        self._last[input] = _Read(
-            frame.window, frame.repeated, frame._budgets or {}, frame._parts or {}
-        )
 
     def window(self, input: str) -> tuple[int, int]:
         return self._last_read("window", input).window
@@ -203,7 +206,7 @@ class Joined:
     def _last_read(self, call: str, input: str) -> _Read:
         if input not in self._last:
             raise self._mistake(f'{call}("{input}")', "a get of this input has to come first.")
-        return self._last[input]
+        return _Read(*self._last[input])
 
     def _mistake(self, call: str, what: object) -> UsageError:
         return UsageError(f"{self.link.component} rank {self.link.rank}: {call}: {what}")

@@ -99,7 +99,8 @@ class GetPlan(_calls.Get):
 
     def renew(self) -> None:
         flow = self._flow
-        is_ready = flow.is_usual and self.is_current()
+        is_polled = self._name in self.rank.session.polls  # Python's get ends that poll.
+        is_ready = flow.is_usual and self.is_current() and not is_polled
         is_ready = is_ready and all(wire.channel.is_between_frames() for wire in self.wires)
         self.time = flow.cursor.next if is_ready and flow.cursor.next is not None else -1
 

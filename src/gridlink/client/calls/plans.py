@@ -35,14 +35,16 @@ class Plans:
         """Plan the puts after the one that has just been saved, if they are usual."""
         self._callers, plan = flow.callers, self.puts.get(output)
         if not (plan and plan.is_current()):
-            self.puts.pop(output, None)
+            if plan:  # Another thread may be about to call it.
+                self.puts.pop(output).time = -1
             if flow.is_usual and PutPlan.can_serve(flow) and (rank := self._attached_rank()):
                 self.puts[output] = PutPlan(rank, self._turns, self._stopwatch, output, flow)
 
     def follow_get(self, input: str, flow: Input, forms: OutForms, last: Frame) -> None:
         """Plan the reads after the one that has just given this frame, if they are usual."""
         if not ((plan := self.gets.get(input)) and plan.is_current()):
-            self.gets.pop(input, None)
+            if plan:
+                self.gets.pop(input).time = -1
             if flow.is_usual and GetPlan.can_serve(flow) and (rank := self._attached_rank()):
                 self.gets[input] = GetPlan(rank, self._turns, self._stopwatch, flow, forms, last)
 

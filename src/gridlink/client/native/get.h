@@ -260,6 +260,14 @@ static bool note(Get *get, Read *read, PyObject *deliver) {
     return deliver != get->unchanged || copy_back(read);
 }
 
+/* Fills any arrays that the kernel has not, and delivers. No handler can break a built-in function off. */
+static bool hand_over(Get *get, Read *read, PyObject *deliver) {
+    PyObject *arrays = read->arrays ? read->arrays : Py_None;
+    if (arrays == Py_None && deliver == get->unchanged) return true;
+    if (arrays == Py_None && PyCFunction_Check(deliver)) return succeeded(CALL(deliver, read->frame));
+    return succeeded(CALL_METHOD(get, fill, read->frame, arrays, deliver));
+}
+
 static PyObject *make_get(Get *get, PyObject *time, PyObject *out, PyObject *keep, PyObject *deliver) {
     Rank *rank = get->rank;
     __attribute__((cleanup(end_read))) Read read = {time};
@@ -271,9 +279,7 @@ static PyObject *make_get(Get *get, PyObject *time, PyObject *out, PyObject *kee
     const bool is_noted = fetch(get, &read, out, keep) && note(get, &read, deliver);
     if (read.into) store_word(word_at(rank, rank->pinned_word), 0);
     if (!is_noted || !rank->is_granted) return NULL;
-    if ((read.arrays && read.arrays != Py_None) || deliver != get->unchanged)
-        if (!succeeded(CALL_METHOD(get, fill, read.frame, read.arrays ? read.arrays : Py_None, deliver)) || !rank->is_granted) return NULL;
-    if (!MAY_STOP(rank, reading, "alarm")) return NULL;
+    if (!hand_over(get, &read, deliver) || !rank->is_granted || !MAY_STOP(rank, reading, "alarm")) return NULL;
     if (get->time >= load_word(word_at(rank, get->alarm_word)) && !say(rank, rank->near, get->noted, &get->unreturned) && PyErr_Occurred())
         return NULL;
     if (!account(rank, get, get->began, time) || !run_handlers(rank) || !MAY_STOP(rank, reading, "receipt")) return NULL;
