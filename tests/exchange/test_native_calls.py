@@ -18,6 +18,7 @@ from tests.support.stories import (
     check,
     exchange,
     globe,
+    pair,
     put,
     read,
     table,
@@ -135,6 +136,22 @@ def test_a_get_that_waits_long_is_named_and_then_served(story, delivery):
     put(ocean, t)
     waiting.result()
     until_native(ocean, air)
+
+
+def test_each_checkpoint_and_a_close_tell_the_holders_of_the_native_reads_before_them(story):
+    run = story(TOGETHER + pair({"checkpoint_every": 10}, {"checkpoint_every": 10}))
+    ocean, air = run.link("ocean", broker="b0"), run.link("air", broker="b1")
+    cursor = air._inputs["ocean"].cursor
+
+    def step(ocean, air, t):
+        exchange(ocean, air, t)
+        for link in ocean, air:
+            link.checkpoint(t + 10)
+        assert cursor.carrier.message.unread == t + 10
+
+    exchange(ocean, air, t := next(until_native(ocean, air, step)))
+    air.close()
+    assert cursor.carrier.message.unread == t + 10
 
 
 def test_a_read_that_has_timed_out_is_no_longer_polled_once_it_is_made(story):

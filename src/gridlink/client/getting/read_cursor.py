@@ -210,7 +210,8 @@ class ReadCursor:
     def passed_natively(self, unread: int) -> None:
         """A plan has noted the reads before this one, and has told the holders."""
         assert self.noted_in is not None
-        self.next, self._noted.time = unread, unread - self._every
+        self.next, self.carrier, self._unseen = unread, None, False
+        self._noted.time = unread - self._every
         self.receipt = self.noted_in.words, self.word + RETURNED, unread
 
     def heed_alarm(self) -> None:
