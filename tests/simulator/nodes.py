@@ -14,6 +14,7 @@ from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.job import Machine, Memory
 from gridlink.wire.records import RESTARTING
 from tests.simulator import broker, faults, launching, together
+from tests.simulator.clock import Breach
 from tests.simulator.scenario import Scenario, component
 from tests.simulator.scripting import AIR, ARCHIVE, OCEAN
 
@@ -44,6 +45,15 @@ class NodeLauncher(launching.Launcher):
             world.brokers[move.broker].kill()
             self.places[move.broker] = move.machine
             world.start_broker(move.broker)
+
+    def signal(self, processes, orders):
+        """A real launcher would wait 10 s for a command that spans a lost machine."""
+        tasks = {task.key: task for task in orders.tasks if task.state == "pending"}
+        for task in filter(None, (tasks.get(each.task) for each in processes)):
+            spans = {rank.machine for rank in self._starts[task.key][1]}
+            if spans.intersection(orders.missing) and not task.is_doomed:
+                raise Breach("awaited", f"{task} is given time to end")
+        super().signal(processes, orders)
 
     def report(self):
         machines = [

@@ -204,6 +204,18 @@ def test_a_machine_whose_broker_has_moved_is_a_spare_once_it_starts_another():
     assert (world.ranks[OCEAN].machine, world.ranks[OTHER].machine) == ("m4", "m5")
 
 
+def test_a_rewind_does_not_wait_for_a_task_on_another_missing_machine():
+    def story(world):
+        air = worked_for(world, 8)
+        lose(world, "m1")
+        sleep(3)
+        expect(world.whole)
+        lose(world, "m4", is_dead=True)
+        air.resume()
+
+    assert job(story, spares=2, recover_together=True).launcher.status == 0
+
+
 def test_a_stall_of_the_records_convicts_no_machine():
     def story(world):
         air = worked_for(world, 1)

@@ -1,6 +1,7 @@
 """What commands ask of a running run. Each raises `Timeout` if no coordinator answers in time."""
 
 import logging
+import math
 import secrets
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -257,10 +258,12 @@ def rewind(
     wanted: int | None,
     history: int | None = None,
     check: Callable[[ClusterMetadata, int], None] = lambda view, cut: None,
+    patience: float = math.inf,
 ) -> tuple[int, ClusterMetadata]:
     """Begin a new history, unless the run has left this one. Gives the cut, and the run before.
 
-    `check` is given those two before anything changes, and may raise.
+    `check` is given those two before anything changes, and may raise. `patience` shortens the wait
+    for each shard's first answer.
     """
     timeout = _REWIND + folder.manifest().run.lost
     before = browse(folder, timeout)
@@ -270,7 +273,8 @@ def rewind(
         refuse_lost(before, [shard for shard, each in before.placements.items() if each.lost])
     gaps: set[Gap] = set()
     for shard in [shard for shard, p in before.placements.items() if p.complete and not p.lost]:
-        if answer := _ask_shard(folder, before.placements, m.GetLackingCuts(shard, 0), timeout):
+        query = m.GetLackingCuts(shard, 0)
+        if answer := _ask_shard(folder, before.placements, query, min(timeout, patience)):
             gaps |= msgspec.msgpack.decode(answer.data.data, type=set[Gap])
 
     def schedules(key: str) -> list[ShardSchedule]:
@@ -284,7 +288,7 @@ def rewind(
     after = browse(folder, timeout)
     made = after.run.rewinds[before.run.history :]
     if not made and latest not in (None, after.last_cut()):
-        return rewind(folder, wanted, history, check)
+        return rewind(folder, wanted, history, check, patience)
     if not made or (history is None and made != (cut,)):  # A late request is answered too.
         raise GridlinkError(
             f"The rewind to t={cut} is not on record: another came first, or the coordinator has "

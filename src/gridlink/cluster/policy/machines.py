@@ -35,6 +35,8 @@ def mind_machines(turn: Turn) -> None:
     pending = [] if record.is_starting_over else turn.tasks_in("pending")
     if pending and turn.facts.is_replayable:
         turn.restart(pending[0])  # Only the heirs' disks have shown that steps are lost.
+    for task in turn.tasks_in("pending"):  # Another machine's loss may have stopped it.
+        task.is_doomed |= not losses.missing.keys().isdisjoint(task.machines)
     return None
 
 

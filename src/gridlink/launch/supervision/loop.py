@@ -20,6 +20,8 @@ _LONGEST_REST = 1.0
 """Seconds between two reports that say the same."""
 _GLANCE = 1.0
 """Seconds for the answer to a report that has no news."""
+_FOR_A_SHARD = 4.0
+"""Seconds for a shard's answer in a rewind's first attempt. It doubles with each further one."""
 
 
 class Runner(Protocol):
@@ -50,7 +52,7 @@ class Loop:
         """`insist` repeats a question until a coordinator answers it, or raises."""
         self._runner, self._folder, self._patience = runner, folder, patience
         self._now, self._insist, self._via = now, insist, via
-        self._numbers = count(1)
+        self._numbers, self._for_a_shard = count(1), _FOR_A_SHARD
         self._last: Report | None = None
         self._changed_at, self._asked_at = now(), -inf
         self.orders: Orders | None = None
@@ -83,8 +85,11 @@ class Loop:
 
     def _rewind(self, history: int) -> None:
         """If a machine is lost meanwhile, only another report can have it replaced."""
-        with suppress(Timeout, PeerLost, PeerStalled):
-            admin.rewind(self._folder, None, history)
+        try:
+            admin.rewind(self._folder, None, history, patience=self._for_a_shard)
+            self._for_a_shard = _FOR_A_SHARD
+        except (Timeout, PeerLost, PeerStalled):
+            self._for_a_shard *= 2
 
     def _is_due(self, report: Report) -> bool:
         """News goes at once. While the policy waits, the rests grow, since each costs a survey."""
