@@ -90,8 +90,8 @@ No fix was tried. The edge would have to depend on which ranks each reader needs
 ## After an unclean end
 
 Every rank joins anew after a power cut, so the same rule applies, with no digest involved. `withheld_from` is part of a shard's state, and goes
-back with the puts that it covers. `edge_power_cut` checks that. The edge does not cover a step that was read and then lost on every shard. Today the
-digests on disk do.
+back with the puts that it covers. `edge_power_cut` checks that. The edge does not cover a step that was read and then lost on every shard. [Horizons](horizons-in-place-of-digests.md)
+do.
 
 ## Checked
 

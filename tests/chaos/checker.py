@@ -62,7 +62,7 @@ class History:
         ranks = self.of(producer)
         so_far = ([x for x in lives if x.birth.power_cuts <= power_cuts] for lives in ranks)
         authors = [self.author(lives, step) for lives in so_far]
-        return np.array([life.variant_at(step) if life else -1 for life in authors])
+        return np.array([life.birth.variant if life else -1 for life in authors])
 
     def first_made(self, consumer, name, rank, layout):
         """By step, the first moment at which a read can have been made.
@@ -206,9 +206,15 @@ def _add_up(answer, span, area, totals, share):
 
 
 def repeated_reads_have_the_same_bits(history):
-    """Unless a power cut took one of their puts from memory, and it was put with other values."""
-    synced = history.workload.durability == "disk"
+    """Unless a power cut took one of their puts from memory, and it was put with other values.
+
+    No power cut takes a put from a reader that prevents it.
+    """
+    workload = history.workload
     for consumer, name, use in history.inputs():
+        synced = (
+            workload.durability == "disk" or workload.components[consumer].lost_reads == "prevent"
+        )
         first = {}
         for (power_cuts, layout, step), reads in history.reads(consumer, name).items():
             puts = () if synced else use.window(step)
@@ -269,17 +275,15 @@ def no_read_is_skipped_or_doubled(history):
 
 
 def a_read_that_comes_again_is_marked(history):
-    """Unless a power cut has taken the reads of a run that does not sync them."""
-    synced = history.workload.durability == "disk"
+    """After a power cut too."""
     for consumer, name, _ in history.inputs(guest=[False]):
         for lives in history.of(consumer):
             made = set()
             for life in lives:
                 for call in filter(lambda call: call.seen, life.made("get", name)):
-                    read = call.step, 0 if synced else life.birth.power_cuts
-                    if read in made and not call.seen.repeated:
+                    if call.step in made and not call.seen.repeated:
                         yield f"{life} got {name} at {call.step} again, and was not told so"
-                    made.add(read)
+                    made.add(call.step)
 
 
 def a_replaced_life_reads_nothing(history):
@@ -297,29 +301,20 @@ def a_replaced_life_reads_nothing(history):
 def replays_are_told_apart(history):
     """ReplayMismatch is raised exactly when the valid values differ from the saved ones.
 
-    A put that differs from one that a power cut took is refused, and must be if that had returned.
+    A put that a power cut took is not saved, so its replay raises nothing.
     """
     for name in history.producers():
         exact = history.workload.components[name].replay == "exact"
         for lives in history.of(name):
-            tried, first = {}, {}
             for count, life in enumerate(lives, 1):
                 for call in life.made("put"):
-                    step, variant, cuts = call.step, life.variant_of(call), life.birth.power_cuts
-                    if call.refused:
-                        lost = {each for before, each in tried.get(step, ()) if before < cuts}
-                        if not (exact and lost - {variant}) or first.get(step) == variant:
-                            yield f"{life}: the put at {step} was refused for no reason"
-                        continue
-                    tried.setdefault(step, set()).add((cuts, variant))
+                    step, variant = call.step, life.birth.variant
                     if call.returned or call.error == "ReplayMismatch":
                         author = history.author(lives[:count], step)
-                        differs = author is None or author.variant_at(step) != variant
+                        differs = author is None or author.birth.variant != variant
                         if bool(call.error) != (exact and differs):
                             outcome = call.error or "no error"
                             yield f"{life}: the put at {step} gave {outcome}, after {author}"
-                    if exact and call.returned and first.setdefault(step, variant) != variant:
-                        yield f"{life}: the put at {step} has given the step a second version"
 
 
 def puts_wait_for_slow_consumers(history):

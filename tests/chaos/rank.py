@@ -59,7 +59,7 @@ class Rank:
                 uses = component.inputs.items()
                 unread = [name for name, use in uses if use.window(step) and step >= first[name]]
                 if component.produces:
-                    self._put_until_saved(unread, step)
+                    self._call("put", OUTPUT, step, partial(self._put, unread))
                 self._read(unread, step)
                 self._recall()
                 self._compute()
@@ -137,22 +137,6 @@ class Rank:
             self._progress.write()
             self._call("get", name, step, self._get)
 
-    def _put_until_saved(self, unread, step):
-        """A step that a power cut took is saved again only with the values that it had."""
-        calls = []
-
-        def put(variant, call):
-            calls.append(call)
-            if variant is not None:
-                call.variant = variant
-                record.append(self._file, call)
-            self._put(unread, call)
-
-        for variant in None, (self._variant + 1) % 3, (self._variant + 2) % 3:
-            self._call("put", OUTPUT, step, partial(put, variant))
-            if not calls[-1].refused:
-                return
-
     def _put(self, unread, call):
         """One that does not wait is often still on its way during the step's gets."""
         wait = self._chance.random() < 0.7
@@ -164,12 +148,11 @@ class Rank:
     def _offer(self, call, wait):
         """What lies under a mask is different each time, and must never matter."""
         cells, mask = self._cells, self._component.mesh.mask
-        variant = self._variant if call.variant is None else call.variant
         rubbish = self._chance.choice([np.nan, np.inf, self._chance.random()])
         fields = {"stamp": np.repeat(call.step + self._offsets, len(cells), axis=1)}
         for name, dtype in self._workload.patterns.items():
             hidden = invalid(name, cells, len(mask), call.step)
-            data = values(cells, len(mask), call.step, variant).astype(dtype)
+            data = values(cells, len(mask), call.step, self._variant).astype(dtype)
             data[hidden | ~mask[cells]] = rubbish
             fields[name] = np.ma.array(data, mask=hidden)
         try:

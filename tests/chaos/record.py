@@ -7,7 +7,6 @@ import os
 import time
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
@@ -69,13 +68,6 @@ class Call(Struct, omit_defaults=True):
     timeout: float | None = None
     interrupts: int = 0
     """How often a signal's handler raised inside it, after which it was made again."""
-    variant: int | None = None
-    """Of a put that is made again after it was `refused`. Any other has that of its life."""
-
-    @property
-    def refused(self):
-        """Whether it is a put that differs from a step that a power cut took."""
-        return self.error == "ReplayMismatch" and "it is not saved" in self.text
 
     @property
     def returned(self):
@@ -90,17 +82,6 @@ class Life:
     @property
     def join(self):
         return next((call for call in self.calls if call.call == "join" and call.returned), None)
-
-    def variant_of(self, put):
-        return self.birth.variant if put.variant is None else put.variant
-
-    def variant_at(self, step):
-        """That of its last put of the step."""
-        return self._other_variants.get(step, self.birth.variant)
-
-    @cached_property
-    def _other_variants(self):
-        return {call.step: call.variant for call in self.calls if call.variant is not None}
 
     def made(self, kind, name=None):
         return [c for c in self.calls if c.call == kind and name in (None, c.name)]

@@ -183,6 +183,10 @@ SPOILERS = {
     },
     checker.a_read_that_comes_again_is_marked: {
         "it has no mark": lambda s: setattr(s.repeat.seen, "repeated", False),
+        "it has none after a power cut": lambda s: (
+            setattr(s.viewer[1].birth, "power_cuts", 1),
+            setattr(s.repeat.seen, "repeated", False),
+        ),
     },
     checker.a_replaced_life_reads_nothing: {
         "one more get": lambda s: s.viewer[0].calls.append(call("get", "sea", 6, 106.5)),
@@ -193,11 +197,6 @@ SPOILERS = {
         "a first put is refused after a power cut": lambda s: (
             setattr(s.ocean[1].birth, "power_cuts", 1),
             fail(s.ocean[1].calls[2], "ReplayMismatch"),
-        ),
-        "a lost put is saved with other values": lambda s: (
-            setattr(s.ocean[1].birth, "power_cuts", 1),
-            setattr(s.join, "next", {OUTPUT: 4}),
-            fail(s.replay, ""),
         ),
         "a lost put is refused though it is the same": lambda s: (
             setattr(s.ocean[1].birth, "power_cuts", 1),
@@ -293,6 +292,16 @@ def test_a_breach_is_found(check, spoil):
     story = Story()
     spoil(story)
     assert check.__name__ in story.breaches()
+
+
+@pytest.mark.parametrize("lost_reads", ["prevent", "accept"])
+def test_only_a_reader_that_accepts_may_get_a_second_version(monkeypatch, lost_reads):
+    story, check = Story(), checker.repeated_reads_have_the_same_bits.__name__
+    life = Life(Birth("ocean", 0, 105.55, 1, 2), [call("join", "", 0, 105.56, next={OUTPUT: 4})])
+    story.ocean.append(life)
+    story.viewer[1].birth.power_cuts, story.repeat.seen.digest = 1, "other"
+    monkeypatch.setattr(Component, "lost_reads", lost_reads)
+    assert (check in story.breaches()) == (lost_reads == "prevent")
 
 
 def test_a_record_keeps_an_unfinished_call_and_drops_a_torn_line(tmp_path):

@@ -50,7 +50,8 @@ def has_open(pid, descriptor, name):
 
 def test_after_a_power_cut_a_get_of_one_input_is_not_starved_by_the_cursor_of_another(start_run):
     producers = [model(name, puts=True, checkpoint_every=20) for name in ("ocean", "air")]
-    run = start_run("".join(producers) + model("viewer", reads={"ocean": {}, "air": {}}))
+    viewer = model("viewer", reads={"ocean": {}, "air": {}}, lost_reads="accept")
+    run = start_run("".join(producers) + viewer)
 
     def join_all():
         return [run.join(name, grid=GRID) for name in ("ocean", "air", "viewer")]

@@ -70,6 +70,12 @@ class Component:
     land: Lattice | Scrip | None = None
     """If given, the last rank has the cells that this mesh masks, so that nobody feeds it."""
 
+    @property
+    def lost_reads(self):
+        """Without checkpoints, a reader of means prevents losses, as the archiver does."""
+        has_means = any(use.mean for use in self.inputs.values())
+        return "prevent" if has_means and not (self.checkpoint_every or self.guest) else "accept"
+
     @cached_property
     def owner(self):
         """Each cell's rank. Runs of cells with equally many unmasked ones are dealt in turn."""
@@ -189,6 +195,8 @@ class Workload:
             lines += [f"[components.{name}]", f"ranks = {component.ranks}"]
             if component.checkpoint_every:
                 lines.append(f"checkpoint_every = {component.checkpoint_every * STEP}")
+            elif component.inputs:
+                lines.append(f'lost_reads = "{component.lost_reads}"')
             if component.produces:
                 lines += [
                     f'replay = "{component.replay}"',

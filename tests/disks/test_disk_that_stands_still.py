@@ -21,7 +21,6 @@ CALLS = {
 def test_a_large_call_that_makes_no_progress_is_a_failing_disk(tmp_path, call):
     os.mkfifo(pipe := tmp_path / "s.000000001.shard")
     disk, context = FolderDisk(tmp_path), Mock()
-    context.env.lines.writes = list
     context.env.now, context.view.spec.lost = time.monotonic, 1.0
     watch = DiskWatch(context, disk)
     with ThreadPoolExecutor(1) as pool:

@@ -21,7 +21,6 @@ from tests.harness import gridlink_command, wait_until
 from tests.support.disks.errors import _FAILS
 from tests.support.launch.runs import EVERY_STEP, coupled, reads
 from tests.support.stories import pair, put, read
-from tests.support.visible_writes import VISIBLE_WRITES
 
 STALE = OSError(errno.ESTALE, "Stale file handle")
 
@@ -29,9 +28,7 @@ STALE = OSError(errno.ESTALE, "Stale file handle")
 @pytest.fixture(params=["ESTALE", "EIO"])
 def outage(request, tmp_path, monkeypatch):
     """A call of this fails the next 300 requests of the run's processes, if they live so long."""
-    (tmp_path / "sitecustomize.py").write_text(
-        VISIBLE_WRITES + _FAILS.format(getattr(errno, request.param))
-    )
+    (tmp_path / "sitecustomize.py").write_text(_FAILS.format(getattr(errno, request.param)))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
 
     def fail(is_alive):

@@ -4,7 +4,6 @@ import pytest
 
 import gridlink
 from tests.support.stories import Pending, exchange, pair, put, read, table
-from tests.support.visible_writes import VISIBLE_WRITES
 
 _HANGS = """
 import io, os, time
@@ -27,7 +26,7 @@ os.pwritev, os.stat, os.statvfs, io.open = map(hanging, (os.pwritev, os.stat, os
 
 @pytest.mark.parametrize("brokers", [2, 3])
 def test_a_hang_of_several_times_lost_is_waited_out(story, tmp_path, monkeypatch, brokers):
-    (tmp_path / "sitecustomize.py").write_text(VISIBLE_WRITES + _HANGS)
+    (tmp_path / "sitecustomize.py").write_text(_HANGS)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     run = story(table("timeouts", lost=4) + pair(max_behind=20), brokers=brokers)
     assert run.dir.is_relative_to(tmp_path)

@@ -8,7 +8,6 @@ import gridlink
 from gridlink.client import admin
 from tests.harness import PATIENCE, wait_until
 from tests.support.stories import Pending, exchange, pair, put, read, table
-from tests.support.visible_writes import VISIBLE_WRITES
 
 _FAULTS = """
 import errno, os, shutil, time
@@ -38,7 +37,7 @@ def begin(story, tmp_path, monkeypatch):
     """The ocean has a checkpoint, so its shard cannot move without a write."""
 
     def start(fault, durability="memory", **timeouts):
-        (tmp_path / "sitecustomize.py").write_text(VISIBLE_WRITES + _FAULTS)
+        (tmp_path / "sitecustomize.py").write_text(_FAULTS)
         monkeypatch.setenv("PYTHONPATH", str(tmp_path))
         text = table("timeouts", lost=4, **timeouts) + pair({"checkpoint_every": 20}, max_behind=20)
         run = story(table("storage", durability=durability) + text, brokers=5)
@@ -55,10 +54,11 @@ def begin(story, tmp_path, monkeypatch):
 
 def test_a_stall_of_several_times_lost_is_waited_out_and_named(begin, tmp_path, caplog):
     _, ocean, air = begin("stalled")
-    held = Pending(put, ocean, 20, 30)
-    with pytest.raises(gridlink.Timeout, match="held up by the disks of brokers b1 and"):
+    put(ocean, 20, 30)
+    held = Pending(ocean.checkpoint, 40)
+    with pytest.raises(gridlink.Timeout, match="for the disks of brokers b2 and"):
         air.get("ocean", 20, timeout=16)
-    assert "for the disks of brokers b1 and" in caplog.text
+    assert all(f"for the disks of brokers {name} and" in caplog.text for name in ("b1", "b2"))
     (tmp_path / "stalled").unlink()
     held.result()
     read(air, 20, 30)
@@ -79,10 +79,11 @@ def test_a_write_that_must_be_on_disk_waits_out_a_stall_too(begin, tmp_path, dur
 
 def test_a_stall_without_end_gives_errors_that_name_the_disks(begin):
     _, ocean, air = begin("stalled", stalled=8)
+    put(ocean, 20, 30)
     reading = Pending(read, air, 20)
     with pytest.raises(gridlink.NotSaved, match=r"the disks of brokers b1 .* timeouts.stalled"):
-        put(ocean, 20)
-    with pytest.raises(gridlink.PeerStalled, match="the disks of brokers b1"):
+        ocean.checkpoint(40)
+    with pytest.raises(gridlink.PeerStalled, match=r"the disks of brokers b2 .* timeouts.stalled"):
         reading.result()
 
 

@@ -2,7 +2,6 @@
 
 from tests.harness import cli, wait_until
 from tests.support.stories import exchange, pair, table
-from tests.support.visible_writes import VISIBLE_WRITES
 
 _STUCK_WHILE_MARKED = """
 import os, time
@@ -21,7 +20,7 @@ for name in ("fsync", "fdatasync", "pwritev"):
 
 
 def stuck_run(story, tmp_path, monkeypatch, holder):
-    (tmp_path / "sitecustomize.py").write_text(VISIBLE_WRITES + _STUCK_WHILE_MARKED)
+    (tmp_path / "sitecustomize.py").write_text(_STUCK_WHILE_MARKED)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     run = story(table("timeouts", lost=12) + pair(ocean={"checkpoint_every": 10}), brokers=4)
     ocean, air = run.link("ocean", broker="b0"), run.link("air", broker="b0")

@@ -77,9 +77,11 @@ def test_a_power_cut_that_also_takes_the_seeds_disks_is_as_any_other(start_run, 
     recover(seeded)
     links, air = ocean(seeded), seeded.join("air")
     assert [link.restart_time for link in links] == [20, 20]
+    saved = 30 if durability == "disk" else 20
+    assert [link.next_time("out") for link in links] == [saved] * 2
     with pytest.raises(gridlink.ReplayMismatch):
-        links[0].put("out", 20, {"x": SOUTH * 0.0})
-    read(air, *range(air.next_time("ocean"), 30 if durability == "disk" else 20, 10))
+        links[0].put("out", saved - 10, {"x": SOUTH * 0.0})
+    read(air, *range(air.next_time("ocean"), saved, 10))
 
 
 def test_a_rank_whose_holders_were_both_seeds_keeps_its_shard_on_another_machine(start_run):
@@ -100,8 +102,9 @@ def test_a_rank_whose_holders_were_both_seeds_keeps_its_shard_on_another_machine
         shutil.rmtree(seeded.folder(seed))
     seeded.start(*range(5))
     recover(seeded)
-    with pytest.raises(gridlink.ReplayMismatch):
-        ocean(seeded)[0].put("out", 0, {"x": SOUTH * 0.0})
+    advance(ocean(seeded), 0)
+    with pytest.raises(gridlink.DataLost, match="may have read them"):
+        read(seeded.join("air"), 0)
 
 
 def test_nothing_is_rebuilt_without_every_holder_or_without_a_copy_of_every_shard(start_run):

@@ -133,7 +133,7 @@ def test_ranks_that_poll_for_each_other_are_in_no_deadlock(story):
 
 
 def test_a_frame_that_takes_longer_than_a_poll_is_sent_once_and_kept(story, monkeypatch):
-    run, grid = story(pair()), globe(600, 400)
+    run, grid = story(pair(air={"lost_reads": "accept"})), globe(600, 400)
     ocean, air = run.link("ocean", grid=grid), run.link("air", grid=grid)
     field = np.arange(240_000.0).reshape(400, 600)
     ocean.put("out", 0, {"x": field})

@@ -2,10 +2,9 @@
 
 import pytest
 
-import gridlink
 from gridlink.client import admin
 from tests.harness import PATIENCE, wait_until
-from tests.support.stories import exchange, pair, put, read, values
+from tests.support.stories import check, exchange, pair, put, read, values
 
 
 @pytest.fixture(params=[1, 2], ids=["once", "twice"])
@@ -36,8 +35,9 @@ def test_the_lost_steps_are_put_and_read_again(rolled_back):
     read(air, 20, 30)
 
 
-def test_a_replay_that_differs_from_a_lost_step_is_refused(rolled_back):
-    ocean, _ = rolled_back
-    put(ocean, 20)
-    with pytest.raises(gridlink.ReplayMismatch):
-        ocean.put("out", 30, {"x": values(30) + 0.5})
+def test_a_reader_with_checkpoints_gets_only_the_replay_and_is_told_that_it_repeats(rolled_back):
+    ocean, air = rolled_back
+    for t in 20, 30:
+        ocean.put("out", t, {"x": values(t) + 0.5})
+        check(frame := air.get("ocean", t, timeout=PATIENCE), t + 0.5)
+        assert frame.repeated

@@ -18,6 +18,8 @@ from tests.harness import wait_until
 from tests.support.stories import INDEX, check, model, pair, put, read, values
 
 OFFSETS = {"ocean": 1000, "ice": 2000, "land": 3000, "lake": 4000}
+ACCEPTS = {"lost_reads": "accept"}
+"""So that its gets are usual ones."""
 BUNDLED = {"delivery": "bundled"}
 
 
@@ -26,7 +28,7 @@ def four_inputs(story, monkeypatch):
     """The air has read each input from its board, up to t=20."""
     monkeypatch.setattr(ahead, "pays", lambda _: True)
     text = "".join(model(name, puts=True) for name in OFFSETS)
-    run = story(text + model("air", reads=dict.fromkeys(OFFSETS, BUNDLED)), brokers=4)
+    run = story(text + model("air", reads=dict.fromkeys(OFFSETS, BUNDLED), **ACCEPTS), brokers=4)
     producers = {name: run.link(name, broker="b0") for name in OFFSETS}
     air = run.link("air", broker="b3")
 
@@ -85,7 +87,7 @@ def test_a_get_that_times_out_leaves_its_array_as_it_was(four_inputs):
 @pytest.mark.parametrize("delivery", ["bundled", "direct"])
 def test_a_get_that_fails_after_its_frame_is_built_leaves_its_array(story, delivery, monkeypatch):
     monkeypatch.setattr(FrameAssembler, "only_group", None)  # So C calls `frame`.
-    run = story(pair(delivery=delivery))
+    run = story(pair(air=ACCEPTS, delivery=delivery))
     ocean, air = run.link("ocean"), run.link("air")
     for t in (0, 10, 20, 30):
         put(ocean, t)
@@ -111,7 +113,7 @@ def test_a_get_that_fails_after_its_frame_is_built_leaves_its_array(story, deliv
 def test_a_frame_that_is_built_in_place_keeps_its_rows(story, meanwhile, monkeypatch):
     monkeypatch.setattr(FrameAssembler, "only_group", None)  # So C calls `frame`.
     monkeypatch.setattr(BoardSource, "patience", 60)
-    run = story(pair(**BUNDLED), brokers=4)
+    run = story(pair(air=ACCEPTS, **BUNDLED), brokers=4)
     ocean, air = run.link("ocean", broker="b0"), run.link("air", broker="b3")
     put(ocean, 0, 10, 20, 30), read(air, 0, 10, 20)
     flow, array = air._inputs["ocean"], np.zeros(INDEX.shape)
@@ -145,7 +147,7 @@ def replace_and_read_to_30(run):
 
 @pytest.mark.parametrize("fault", ["kill_broker", "pause_broker"])
 def test_a_replaced_rank_reads_nothing_from_the_board_of_a_lost_broker(story, fault):
-    run = story(pair(**BUNDLED), brokers=4)
+    run = story(pair(air=ACCEPTS, **BUNDLED), brokers=4)
     ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="b3")
     put(ocean, 0, 10, 20, 30), read(old, 0, 10, 20)
     flow = old._inputs["ocean"]
@@ -159,7 +161,7 @@ def test_a_replaced_rank_reads_nothing_from_the_board_of_a_lost_broker(story, fa
 
 
 def test_a_replaced_rank_that_is_cut_off_reads_nothing_from_its_frozen_broker(story, monkeypatch):
-    run = story(pair(**BUNDLED), brokers=4)
+    run = story(pair(air=ACCEPTS, **BUNDLED), brokers=4)
     ocean, old = run.link("ocean", broker="b0"), run.link("air", broker="b3")
     put(ocean, 0, 10, 20, 30), read(old, 0, 10, 20)
     flow = old._inputs["ocean"]
@@ -174,7 +176,7 @@ def test_a_replaced_rank_that_is_cut_off_reads_nothing_from_its_frozen_broker(st
 
 
 def test_a_broker_that_has_no_descriptor_for_a_rank_s_segment_still_gets_its_puts(story):
-    run = story(pair(max_behind=8), brokers=4)
+    run = story(pair(air=ACCEPTS, max_behind=8), brokers=4)
     ocean = run.link("ocean", broker="b3")
     put(ocean, 0)
     broker = run.broker_processes()["b3"]
@@ -198,7 +200,7 @@ def test_a_broker_that_has_no_descriptor_for_a_rank_s_segment_still_gets_its_put
         session.tend()
         return session.attached
 
-    with ocean._lock:
+    with ocean._turns:
         wait_until(attaches_without_its_segment)
         put(ocean, 10, 20)
     ocean.close()
@@ -214,7 +216,7 @@ def test_a_commit_s_record_is_never_written_past_its_slot():
 
 
 def test_no_rank_of_an_earlier_job_is_dialled(story):
-    run = story(pair(delivery="direct"))
+    run = story(pair(air=ACCEPTS, delivery="direct"))
     old = run.link("ocean")
     put(old, 0, 10)
     run.down(), run.up()

@@ -152,7 +152,7 @@ def lent_frames(folder):
 
     def lent(sock):
         connection = Connection(owner, sock, None)
-        line = connection.lend(partial(owner.redeliver, None), None)
+        line = connection.lend(partial(owner.redeliver, None))
         line.grant(Grant(m.Put("out", 0), None, 2, stride=1))
         return connection
 

@@ -5,22 +5,9 @@ import subprocess
 import gridlink
 from tests.support.disks.damaged_logs import SYNCED, crash, cut_short, recorded_mark, wipe
 from tests.support.mishaps import cut_power, stored
-from tests.support.restart.digests import EVERY_BROKER, begin, mend, restart, spoil  # noqa: F401
-from tests.support.stories import exchange, put, values
+from tests.support.restart.horizons import EVERY_BROKER, begin, mend, restart, spoil  # noqa: F401
+from tests.support.stories import put
 from tests.support.verdict import open_bug, outcome, promised
-
-
-def test_beside_a_stuck_disk_and_a_lost_one_the_last_step_is_compared(begin):  # noqa: F811
-    def replay():
-        put(link := restart(run, [ocean, air], lost=[near]), 20)
-        link.put("out", 30, {"x": values(30) + 0.5})
-
-    run, ocean, air = begin()
-    near, far = run.holders("ocean")
-    spoil(run, "stuck", far)
-    exchange(ocean, air, 30)
-    got = outcome(replay)
-    promised(isinstance(got, gridlink.ReplayMismatch), "30 was read, and now has other values")
 
 
 @open_bug("copies2/04")

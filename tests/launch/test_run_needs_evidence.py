@@ -22,7 +22,6 @@ from tests.support.launch.runs import (
     start_machine,
 )
 from tests.support.launch.supervising import held_at, supervise
-from tests.support.visible_writes import VISIBLE_WRITES
 
 FAILS_TO_WRITE = """
 import errno, os
@@ -89,7 +88,7 @@ def lingering(start_run, tmp_path):
     """The viewer's process stays after its close. Disks fail while there is a file `failing`."""
     linger = f"viewer {STEPS} && touch viewer.held && while [ -e viewer.held ]; do sleep 0.1; done"
     run = start_run(LAGGING.replace(f"viewer {STEPS}", linger), up=False)
-    (tmp_path / "sitecustomize.py").write_text(VISIBLE_WRITES + FAILS_TO_WRITE)
+    (tmp_path / "sitecustomize.py").write_text(FAILS_TO_WRITE)
     run.start = partial(run.start, env={"PYTHONPATH": str(tmp_path)})
     return run
 

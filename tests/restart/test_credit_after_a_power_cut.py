@@ -2,16 +2,16 @@
 
 import pytest
 
-import gridlink
 from tests.harness import PATIENCE, wait_until
 from tests.support.mishaps import cut_power
-from tests.support.restart.digests import assert_refused_until_excused
 from tests.support.stories import Pending, exchange, model, pair, put, read
+
+ACCEPTS = {"lost_reads": "accept"}
 
 
 @pytest.mark.parametrize("call", ["put", "get"])
 def test_an_input_that_is_not_read_holds_its_producer(story, call):
-    air = model("air", puts=True, reads={"ocean": {"max_behind": 4}, "ice": {}})
+    air = model("air", puts=True, reads={"ocean": {"max_behind": 4}, "ice": {}}, **ACCEPTS)
     run = story(model("ocean", puts=True) + model("ice", puts=True) + air, brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     exchange(ocean, air, *range(0, 60, 10))
@@ -32,21 +32,17 @@ def test_an_input_that_is_not_read_holds_its_producer(story, call):
     read(air, 60), held.result()
 
 
-@pytest.mark.parametrize("digests", ["kept", "lost"])
-def test_a_second_power_cut_does_not_lower_the_bound_below_what_the_first_took(story, digests):
-    ocean = model("ocean", puts=True)
-    run = story(ocean + model("air", reads={"ocean": {}, "also": {"source": "ocean"}}), brokers=4)
+@pytest.mark.parametrize("horizons", ["kept", "lost"])
+def test_a_second_power_cut_does_not_lower_the_bound_below_what_the_first_took(story, horizons):
+    ocean, reads = model("ocean", puts=True), {"ocean": {}, "also": {"source": "ocean"}}
+    run = story(ocean + model("air", reads=reads, **ACCEPTS), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     for t in range(0, 200, 10):
         exchange(ocean, air, t), read(air, t, input="also")
     cut_power(run, [ocean, air])
-    if digests == "lost":
-        for file in run.dir.glob("data/*/b1.*.digests"):
+    if horizons == "lost":
+        for file in run.dir.glob("data/*/b2.*.horizons"):
             file.unlink()
-        with pytest.raises(gridlink.ReplayMismatch):
-            run.up().link("ocean", broker="b1")
-        run.down()
-        assert_refused_until_excused(run, "ocean")
     put(ocean := run.up().link("ocean", broker="b1"), 0)
     cut_power(run, [ocean])
     ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b2")
@@ -57,14 +53,14 @@ def test_a_second_power_cut_does_not_lower_the_bound_below_what_the_first_took(s
     replay.result()
 
 
-def test_a_rank_that_only_puts_holds_its_producer_even_if_no_digests_are_left(story):
+def test_a_rank_that_only_puts_holds_its_producer_even_if_no_horizons_are_left(story):
     ocean = {"checkpoint_every": 10, "replay": "keep-first"}
     run = story(pair(ocean, ocean | {"puts": True, "checkpoint_every": 1000}), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b1")
     exchange(ocean, air, 0)
     ocean.checkpoint(10)
     cut_power(run, [ocean, air])
-    for file in run.dir.glob("data/*/*.digests"):
+    for file in run.dir.glob("data/*/*.horizons"):
         file.unlink()
     ocean, air = run.up().link("ocean", broker="b1"), run.link("air", broker="b1")
     put(air, *range(0, 200, 10))

@@ -134,7 +134,8 @@ def test_a_rank_of_the_last_job_cannot_write_into_the_next(story):
 
 
 def test_after_a_power_cut_a_first_get_begins_with_what_was_recovered(story):
-    run = story(table("timeouts", lost=5) + pair(ocean={"checkpoint_every": 40}))
+    models = pair({"checkpoint_every": 40}, {"lost_reads": "accept"})
+    run = story(table("timeouts", lost=5) + models)
     ocean, air = run.link("ocean"), run.link("air")
     exchange(ocean, air, 0, 10, 20, 30)
     ocean.checkpoint(40)
@@ -168,7 +169,7 @@ def test_a_consumers_checkpoint_keeps_its_lagged_steps_through_a_power_cut(story
 
 
 def test_a_power_cut_before_any_checkpoint_restarts_from_zero(story):
-    run = story(table("timeouts", lost=5) + pair())
+    run = story(table("timeouts", lost=5) + pair(air={"lost_reads": "accept"}))
     ocean, air = run.link("ocean"), run.link("air")
     exchange(ocean, air, 0, 10, 20)
     cut_power(run, [ocean, air])

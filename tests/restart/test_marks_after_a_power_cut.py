@@ -1,4 +1,4 @@
-"""A power cut takes the cursors, but the digests of the puts bound what can have been read."""
+"""A power cut takes the cursors, but the horizons bound what can have been read."""
 
 import pytest
 
@@ -14,6 +14,8 @@ def after_a_power_cut(story, top="", replay=None, **input):
     run = story(top + pair(ocean, air, max_behind=4, **input), brokers=4)
     ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
     put(ocean, 0, 10), ocean.checkpoint(20), put(ocean, 20, 30)
+    if not top:  # The air would be refused if it had read a step that is lost.
+        ocean.checkpoint(40)
     assert not any(air.get("ocean", t).repeated for t in range(0, 40, input.get("every", 10)))
     cut_power(run, [ocean, air])
     return run.up()
@@ -40,9 +42,11 @@ def test_after_a_rewind_only_those_before_the_cut_are(story):
     assert [air.get("ocean", t).repeated for t in (0, 10, 20, 30)] == [True, True, False, False]
 
 
-@pytest.mark.parametrize("air", [{}, {"checkpoint_every": 100}], ids=["reader", "model"])
+@pytest.mark.parametrize(
+    "air", [{"lost_reads": "accept"}, {"checkpoint_every": 100}], ids=["reader", "model"]
+)
 @pytest.mark.parametrize("input", [{}, {"every": 5, "between": "hold"}], ids=["plain", "between"])
-def test_they_are_marked_even_if_no_digests_are_left(story, air, input):
+def test_they_are_marked_even_if_no_horizons_are_left(story, air, input):
     run = story(pair({"replay": "keep-first"}, air, **input), brokers=4)
     for is_again in False, True, True:
         ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
@@ -50,7 +54,7 @@ def test_they_are_marked_even_if_no_digests_are_left(story, air, input):
         times = range(0, 30, input.get("every", 10))
         assert {air.get("ocean", t).repeated for t in times} == {is_again}
         cut_power(run, [ocean, air])
-        for file in run.dir.glob("data/*/*.digests"):
+        for file in run.dir.glob("data/*/*.horizons"):
             file.unlink()
         run.up()
 
@@ -82,5 +86,24 @@ def test_a_rank_that_no_source_reaches_has_its_reads_marked_too(story):
         return found
 
     assert marks(*range(0, 70, 10)) == [[False, False]] * 7
-    again = marks(*range(40, 190, 10))
+    again = marks(*range(40, 720, 10))
     assert again[:3] == [[True, True]] * 3 and again[-1] == [False, False]
+
+
+def test_so_has_one_that_was_far_ahead(story):
+    air = {"ranks": 2, "checkpoint_every": 40}
+    run, times = story(pair({"checkpoint_every": 40}, air), brokers=4), range(0, 200, 10)
+
+    def marks():
+        ocean = run.link("ocean", broker="b1", grid=globe(6, 4, mask=INDEX < 6))
+        sea, land = (run.link("air", r, broker="b2", cells=INDEX[2 * r :][:2]) for r in (0, 1))
+        put(ocean, 0), sea.get("ocean", 0)
+        found = [land.get("ocean", t).repeated for t in times]
+        assert not land.has_sources("ocean")
+        return found, [ocean, sea, land]
+
+    first, links = marks()
+    assert not any(first)
+    cut_power(run, links), run.up()
+    again, _ = marks()
+    assert all(again)

@@ -9,7 +9,7 @@ from gridlink.client import admin
 from tests.harness import PATIENCE
 from tests.support.edits.editing import edit
 from tests.support.mishaps import cut_power
-from tests.support.restart.digests import EVERY_BROKER, begin, mend, spoil  # noqa: F401
+from tests.support.restart.horizons import EVERY_BROKER, begin, mend, spoil  # noqa: F401
 from tests.support.stories import INDEX, Pending, check, exchange, model, pair, put, read, table
 
 
@@ -106,9 +106,13 @@ def test_nor_with_disks_that_are_a_little_slow(begin):  # noqa: F811
     go_on(join(run.up())[1], 50)
 
 
-@pytest.mark.parametrize("fault", ["stuck", "full", "broken"])
-def test_saved_steps_are_read_though_no_disk_can_note_the_gets(begin, fault):  # noqa: F811
-    run, ocean, air = begin()
+@pytest.mark.parametrize(
+    ("fault", "lost_reads"),
+    [("stuck", "accept"), ("full", "accept"), ("broken", "accept"), ("full", "fail")],
+)
+def test_saved_steps_are_read_though_no_disk_can_note_the_gets(begin, fault, lost_reads):  # noqa: F811
+    """Under "fail", a get waits for a disk that is stuck: see test_horizons.py."""
+    run, ocean, air = begin(air={"lost_reads": lost_reads})
     put(ocean, 30, 40, 50)
     spoil(run, fault, *EVERY_BROKER)
     Pending(read, air, 30, 40, 50).result()

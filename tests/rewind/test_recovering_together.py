@@ -65,7 +65,7 @@ def test_a_usual_step_writes_nothing(start_run, machines):
     run = start_run(TOGETHER + models(), simulate_machines=machines)
     links = join(run)
     steps(*links, 0, 90)
-    assert not [*run.dir.glob("data/*/*.shard"), *run.dir.glob("data/*/*.digests")]
+    assert not [*run.dir.glob("data/*/*.shard"), *run.dir.glob("data/*/*.horizons")]
     steps(*links, 90, 100)
     assert len({file.parent for file in run.dir.glob("data/*/*.shard")}) >= 2
 

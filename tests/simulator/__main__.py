@@ -31,7 +31,7 @@ KINDS = {
     "dense": "more ranks, with cells dealt in turn",
     "sick": "slow links, stuck disks and so on",
     "together": "the models are inexact, and recover together",
-    "traced": "the holders write digests, and native threads are late",
+    "traced": "the holders write horizons, readers may be refused, and native threads are late",
     "months": "checkpoints, windows and lags are months",
     "behind": "backlogs are copied slowly, behind the puts",
     "between": "the ocean puts seldom, and is read between its puts",

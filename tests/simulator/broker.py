@@ -9,9 +9,9 @@ from gridlink.broker import epoch
 from gridlink.broker.exchange import read_server
 from gridlink.broker.health import page_watch
 from gridlink.broker.node import Node
-from gridlink.broker.replication import backlog, state_transfer
+from gridlink.broker.replication import backlog, horizons_ahead, state_transfer
 from gridlink.broker.state import blob
-from gridlink.broker.storage import digest_log
+from gridlink.broker.storage import horizon_log
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.client import direct
 from gridlink.client.getting import ahead
@@ -33,7 +33,7 @@ from gridlink.wire.sockets import SILENCE
 from tests.simulator import audit
 from tests.simulator.clock import Process
 from tests.simulator.courier import CourierThread, Way
-from tests.simulator.lines import LineThread, WriterThread
+from tests.simulator.lines import LineThread
 from tests.simulator.memory import Memory
 
 _SECONDS = {"turn": 0.0005, "plan": 0.03, "disk": 0.02, "store": 0.01}
@@ -47,7 +47,10 @@ def thresholds(scenario):
     """Lowered, they send a tiny run down the paths that large ones take."""
     with ExitStack() as stack:
         stack.enter_context(patch.object(ahead, "pays", lambda _: scenario.builds_ahead))
-        stack.enter_context(patch.multiple(digest_log, FEWEST_BLOCKS=4, MOST_BLOCKS=8))
+        stack.enter_context(patch.object(horizon_log, "MOST_BLOCKS", 8))
+        if scenario.ahead:
+            ahead_by = {"AHEAD": scenario.ahead, "LEAST_AHEAD": scenario.ahead // 2}
+            stack.enter_context(patch.multiple(horizons_ahead, **ahead_by))
         stack.enter_context(patch.object(blob, "LEAST_BUDGET", 500))
         stack.enter_context(patch.multiple(page_watch, WORTH=0, trim_heap=lambda: None))
         stack.enter_context(patch.object(shared_memory, "_SPARES", 0))
@@ -75,7 +78,7 @@ class Broker(Process):
         self.disk, disk.clock = disk, world.clock
         self.leaving = False
         self.exited = lambda: None
-        self._writes, self._writers, self.lines = {}, {}, Lines()
+        self._writes, self.lines = {}, Lines()
         self.late_readers, self.landed = {}, set()
         """The lines with bytes that wait for their threads, and the puts that wait for a turn."""
         life = self._random.getrandbits(62)
@@ -90,9 +93,9 @@ class Broker(Process):
         self.courier_thread = CourierThread(self)
         self.courier = self.courier_thread.courier
         self.inbox = Inbox(Memory())
-        run, digests = world.scenario.run, disk.digests if world.scenario.traces else None
+        run, horizons = world.scenario.run, disk.horizons if world.scenario.traces else None
         self.node, self.memory_limit = None, inf
-        given = {"digests": digests, "marks": disk.marks, "free_memory": self._free_memory}
+        given = {"horizons": horizons, "marks": disk.marks, "free_memory": self._free_memory}
         self.node = Node(self, run, self.card, disk, store, **given)
         world.folder.post(self.card)
 
@@ -117,25 +120,8 @@ class Broker(Process):
         self.rouse()
 
     def rouse(self):
-        for thread in self._writers.values():
-            thread.rouse()
         if self.lines.queue.rung:
             self.natively(0, self.turn)
-
-    def run_writer(self, writer):
-        current = {r._digests.writer for r in self.node.replicas.values() if r._digests}
-        self._writers = {w: each for w, each in self._writers.items() if w in current or w.began}
-        self._writers.setdefault(writer, WriterThread(self, writer))
-
-    def write_natively(self, job, done):
-        def run():
-            if self.disk.stuck:
-                return self.natively(0.1, run)
-            del self._writes[job]
-            self.natively(self._takes("disk"), partial(done, job()))
-
-        self._writes[job] = None
-        self.natively(self._takes("disk"), run)
 
     def work(self, pool, job, done, failed):
         def run():
@@ -205,10 +191,10 @@ class Peer:
         self._line = None
         end.arrived = partial(broker.later, 0, self._read)
 
-    def lend(self, taken, writer, to_writer=False):
+    def lend(self, taken):
         if self._line or self.closed or self._end.inbox:
             return None
-        self._line = LineThread(self._broker, self, self._end, taken, writer).line
+        self._line = LineThread(self._broker, self, self._end, taken).line
         return self._line
 
     def send(self, message, body=None):

@@ -30,11 +30,11 @@ def messages_in(frames):
 class LineThread:
     """In a scenario with `traces` it is late, and reads each frame in two parts."""
 
-    def __init__(self, broker, peer, end, taken, writer):
+    def __init__(self, broker, peer, end, taken):
         self._broker, self._peer, self._end = broker, peer, end
         self._random = broker._random if broker._world.scenario.traces else None
         self._passed, self._rest, self._message = deque(), b"", None
-        self.line = broker.lines.open(taken, self._pass, writer)
+        self.line = broker.lines.open(taken, self._pass)
         self.line.thread = self
         end.arrived = self._wake
 
@@ -64,7 +64,7 @@ class LineThread:
             if session := sessions.get(self._peer):
                 self._broker.landed.add((session.component, session.rank, put.time))
 
-    def feed(self, received=b""):
+    def feed(self, received):
         for answer in messages_in(self.line.native.feed(received)):
             self._peer.send(answer)
         self._broker.rouse()
@@ -80,30 +80,3 @@ class LineThread:
         if not self._peer.closed:
             self._peer.deliver(*found)
             self.line.native.handled += 1
-
-
-class WriterThread:
-    def __init__(self, broker, writer):
-        self._broker, self._writer, self._busy = broker, writer, False
-
-    def rouse(self):
-        if not self._busy and (write := self._writer.begin(self._broker.now())):
-            self._busy = True
-            job, done = partial(self._write, *write[1:]), partial(self._end, len(write[-1]))
-            self._broker.write_natively(job, done)
-
-    def _write(self, path, offset, record):
-        (shard, number), disk = path.decode().split(), self._broker.disk.digests
-        try:
-            disk.read(shard, int(number), 0, 0)
-            disk.write(shard, int(number), offset, [record])
-        except OSError as error:
-            return error.errno
-        return 0
-
-    def _end(self, size, error):
-        self._busy = False
-        self._writer.end(size, error)
-        for line in list(self._broker.lines._lines.values()):
-            line.thread.feed()
-        self._broker.rouse()

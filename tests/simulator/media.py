@@ -25,7 +25,7 @@ class Marks:
 
 
 class Disk:
-    block, lends_descriptors = 16, False
+    block = 16
 
     def __init__(self, random):
         self._random = random
@@ -45,7 +45,7 @@ class Disk:
         self._removed, self._last_made = {}, {}
 
     @cached_property
-    def digests(self):
+    def horizons(self):
         return _Beside(self)
 
     def files(self):
@@ -59,7 +59,7 @@ class Disk:
         content = b"".join(map(bytes, chunks))
         self._occupy()
         assert offset % self.block == len(content) % self.block == 0
-        if not (offset or self.lends_descriptors):
+        if not offset:
             self._last_made[shard] = number
         assert self._last_made.get(shard, number) == number, "only a shard's newest file is open"
         self._may_fail()
@@ -90,9 +90,6 @@ class Disk:
         if (shard, number) not in self.content:
             raise FileNotFoundError(errno.ENOENT, "No such file")
         return np.frombuffer(self.content[shard, number][offset : offset + size], np.uint8)
-
-    def synced(self, shard, number):
-        return -1, f"{shard} {number}".encode()
 
     def uncache(self, shard, number):
         pass
@@ -129,8 +126,8 @@ class Disk:
         self.content, self._removed = self._removed | self.content, {}
 
     def become(self, state):
-        if "digests" in vars(self):
-            self.digests.become(state)
+        if "horizons" in vars(self):
+            self.horizons.become(state)
         if state == "corrupt":
             for name, content in self.content.items():
                 if content and self._random.random() < 0.6:
@@ -145,7 +142,7 @@ class Disk:
 class _Beside(Disk):
     """Files of another kind, on the same disk."""
 
-    block, lends_descriptors = 64, True
+    block = 64
     full = property(lambda self: self._disk.full, lambda *_: None)
     flaky = property(lambda self: self._disk.flaky, lambda *_: None)
     tearing = property(lambda self: self._disk.tearing, lambda *_: None)

@@ -76,7 +76,9 @@ class Scenario:
     builds_ahead: bool = False
     as_if_large: bool = False
     traces: bool = False
-    """Whether the holders write digests, and their native threads are late at times."""
+    """Whether the holders write horizons, and their native threads are late at times."""
+    ahead: int = 0
+    """If given, horizons run only so many reads ahead."""
     hiccups: float = 0.0
     window: int = 1000
     differing: bool = False
@@ -110,7 +112,11 @@ def component(ranks, source=None, produces=True, checkpoint_every=0, every=1, **
     )
     inputs = {INPUT: read} if read else {}
     return ComponentSpec(
-        ranks=ranks, checkpoint_every=checkpoint_every, outputs=outputs, inputs=inputs
+        ranks=ranks,
+        checkpoint_every=checkpoint_every,
+        outputs=outputs,
+        inputs=inputs,
+        lost_reads="accept",
     )
 
 

@@ -8,8 +8,11 @@ from tests.support.simulator.slow_syncs import play, set_sync
 
 
 @pytest.mark.parametrize("seconds", [0.35, 0.5, 0.9])
-@pytest.mark.parametrize("durability", ["memory", "disk"])
-@pytest.mark.parametrize("shard", ["b3", "b4"], ids=["producer", "reader"])
+@pytest.mark.parametrize(
+    ("shard", "durability"),
+    [("b3", "disk"), ("b4", "disk"), ("b4", "memory")],
+    ids=["producer-disk", "reader-disk", "reader-memory"],
+)
 def test_a_far_holder_is_left_for_as_long_as_its_syncs_are_slow(shard, durability, seconds):
     def story(world, exchange):
         set_sync(world, far := world.placements()[shard].far.name, seconds)
@@ -21,6 +24,16 @@ def test_a_far_holder_is_left_for_as_long_as_its_syncs_are_slow(shard, durabilit
         expect(lambda: not slow(world), 130)
 
     play(story, durability)
+
+
+@pytest.mark.parametrize("seconds", [0.35, 0.5, 0.9])
+def test_a_put_in_memory_waits_for_no_slow_disk_at_any_step(seconds):
+    def story(world, exchange):
+        for holder in world.placements()["b3"].holders:
+            set_sync(world, holder.name, seconds)
+        assert all(exchange(5)[0] < 0.2 for _ in range(17))
+
+    play(story, "memory")
 
 
 @pytest.mark.parametrize("brokers", [3, 4])

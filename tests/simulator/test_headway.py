@@ -9,7 +9,7 @@ import pytest
 from gridlink import NotSaved, PeerLost, PeerStalled
 from gridlink.broker.replication.replica import Replica
 from gridlink.broker.storage import shard_store
-from gridlink.broker.storage.digest_log import DigestLog
+from gridlink.broker.storage.horizon_log import HorizonLog
 from gridlink.client import admin
 from gridlink.wire import messages as m
 from tests.simulator import faults
@@ -185,7 +185,7 @@ def test_a_shard_begins_from_its_disk_without_reading_it_in_a_turn(monkeypatch):
 
     called, in_turns = set(), []
     monkeypatch.setattr(shard_store, "replay", noting(shard_store.replay))
-    monkeypatch.setattr(DigestLog, "read", noting(DigestLog.read))
+    monkeypatch.setattr(HorizonLog, "read", noting(HorizonLog.read))
     play(script, ocean={"checkpoint_every": 2}, traces=True)
 
 

@@ -14,8 +14,9 @@ from tests.simulator import broker, faults
 from tests.simulator.clock import sleep, until
 from tests.simulator.histories import _QUIET
 from tests.simulator.nemesis import Nemesis, scenario_of
-from tests.simulator.scenario import Scenario, component
-from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, one_way, play
+from tests.simulator.scenario import INPUT, Scenario, component
+from tests.simulator.scripting import AIR, ARCHIVE, HOME, OCEAN, after, expect, one_way, play
+from tests.simulator.tracing import give
 from tests.simulator.world import World
 from tests.support.simulator.spares import off_the_seeds
 
@@ -83,17 +84,16 @@ def test_the_run_goes_back_to_its_checkpoints_whenever_both_holders_die(shard):
         assert not play(two_way(), partial(story, point)).beyond
 
 
-def test_a_replay_that_differs_from_a_lost_step_is_refused():
+def test_a_reader_of_a_lost_step_is_refused_though_its_own_shard_forgot_nothing():
     def script(world):
         world.start()
-        after(world, OCEAN, "put", 6)
+        after(world, ARCHIVE, "get", 6)
         roll_back(world, lose_both_holders(world, HOME).generation, differs=True)
-        world.referee.acknowledged = lambda piece, _, same, __: taken.setdefault(piece, same)
-        after(world, OCEAN, "put", 4)
+        expect(lambda: world.ranks[ARCHIVE].error is errors.DataLost)
+        assert world.referee.made[(*ARCHIVE, INPUT)] == {6}
 
-    taken = {}
-    World(supervised(one_way()), 0).play(script)
-    assert taken[(*OCEAN, 4)] is False
+    give(scenario := supervised(one_way(air={"max_behind": 1})), "archive", "fail")
+    World(scenario, 0).play(script)
 
 
 def test_a_run_whose_producer_cannot_replay_is_not_rolled_back():

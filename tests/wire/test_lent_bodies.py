@@ -39,7 +39,7 @@ def broker(monkeypatch, request):
     owner.sock.setblocking(False)
     owner.connection = Connection(owner, owner.sock, None)
     if request.param == "lent":
-        assert owner.connection.lend(None, None)
+        assert owner.connection.lend(None)
     thread = threading.Thread(target=poller.run)
     thread.start()
     yield owner
@@ -142,7 +142,7 @@ def test_another_thread_lends_a_socket_as_the_main_one_reads_it(broker, has_read
     sent, data = frame(1, LONG)
     broker.other_end.sendall(sent[:1000])
     assert stopped.wait(30)
-    broker.poller.call(lambda: connection.lend(None, None))
+    broker.poller.call(lambda: connection.lend(None))
     goes_on.set()
     broker.other_end.sendall(sent[1000:])
     assert np.array_equal(broker.heard.get(timeout=30)[1].data, data)

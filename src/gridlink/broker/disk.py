@@ -55,9 +55,6 @@ class Disk(Protocol):
         Zeros may follow the chunks.
         """
 
-    def synced(self, shard: str, number: int) -> tuple[int, bytes]:
-        """Of the file just made: a descriptor whose writes are durable, and its path. At once."""
-
     def read(self, shard: str, number: int, offset: int, size: int) -> Buffer:
         """It is short where the file ends, and nowhere else."""
 
@@ -153,11 +150,6 @@ class FolderDisk:
             log.path = str(self._file(shard, number))  # The run's folder may have been moved.
             if not log.is_in_place():
                 raise FileNotFoundError(errno.ENOENT, "the log is gone from its place", log.path)
-
-    def synced(self, shard: str, number: int) -> tuple[int, bytes]:
-        if (log := self._open.get((shard, number))) is None:
-            raise FileNotFoundError(errno.ENOENT, "the shard's log has been removed")
-        return log.synced.descriptor, os.fsencode(log.path)
 
     def read(self, shard: str, number: int, offset: int, size: int) -> Buffer:
         look = partial(self._read, shard, number, offset, size)

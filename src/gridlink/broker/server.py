@@ -42,7 +42,6 @@ from gridlink.wire.env import Peer, Pool
 from gridlink.wire.folder import FORMAT, BrokerInfo, RunFolder, local_address, scheduler_job
 from gridlink.wire.identity import Identity
 from gridlink.wire.inbox import Inbox
-from gridlink.wire.lines import Writer
 from gridlink.wire.messages import PROTOCOL, Hello, Message
 from gridlink.wire.shared_memory import SharedMemory
 
@@ -188,7 +187,7 @@ class Server:
         map_index.look_in(folder.path)
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run, card.heir)
-        digests, marks = self._disk.beside(".digests"), MarkFiles(self._disk)
+        horizons, marks = self._disk.beside(".horizons"), MarkFiles(self._disk)
         self._kept = RecordsFile(self, self._disk) if terms else None
         self.node = Node(
             self,
@@ -198,10 +197,11 @@ class Server:
             store,
             _carried,
             terms,
-            digests,
+            horizons,
             marks,
             time.process_time,
             kept=self._kept,
+            old_digests=self._disk.beside(".digests"),
             free_memory=lambda: free_memory() / max(1, len(self._manifest.local)),
         )
         self.poller.amid_long_turn = self.node.show_life
@@ -286,9 +286,6 @@ class Server:
             self.poller.soon(run)
         else:
             self._pools[pool].submit(run)
-
-    def run_writer(self, writer: Writer) -> None:
-        self.line_threads.run(writer)
 
     def _hear_courier(self) -> None:
         try:

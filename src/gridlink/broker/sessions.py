@@ -85,8 +85,7 @@ class RankSession:
     """The rank's state, once this is known to be its present life."""
     segment: Segment | None = None
     line: Line | None = None
-    offers: Peer | None = None
-    """Native threads serve the one at the far holder, and the other at the near one."""
+    """Native threads serve it, at the far holder."""
     ended: float | None = None
     lifeline: Peer | None = None
     vouched: bool = False
@@ -224,9 +223,7 @@ class RankSession:
         self.take_timing()
         if self.line:
             self.line.retire()
-        if self.offers:
-            self.offers.close()
-        self.waiting = self.member = self.segment = self.line = self.offers = None
+        self.waiting = self.member = self.segment = self.line = None
         self.asked.clear()
 
 

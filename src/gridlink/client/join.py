@@ -43,7 +43,15 @@ from gridlink.config.coupling import BetweenCoupling, Coupling, MergedCoupling, 
 from gridlink.config.cuts import ending_at
 from gridlink.config.edits.earlier_fields import for_a_model
 from gridlink.config.edits.history import in_history
-from gridlink.config.spec import MAIN_GRID, SCALARS, ComponentSpec, InputSpec, OutputSpec, RunSpec
+from gridlink.config.spec import (
+    MAIN_GRID,
+    SCALARS,
+    ComponentSpec,
+    InputSpec,
+    LostReads,
+    OutputSpec,
+    RunSpec,
+)
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, StepReleased
 from gridlink.grids.grid import Grid
 from gridlink.grids.mapped import for_run
@@ -68,6 +76,8 @@ AnInput = TypeVar("AnInput", bound=Input)
 _START_PATIENCE = 20.0
 """The least time that brokers, which may be starting at the same moment, are given to answer."""
 _role = ContextVar("role", default="")
+_LOST_READS: dict[str, LostReads] = {"archive": "prevent", "viewer": "accept", "stand-in": "accept"}
+"""By role, unless the run file says otherwise."""
 
 
 @contextmanager
@@ -213,10 +223,12 @@ def attach(
     rank: int = 0,
     ranks: int = 1,
     run: RunPlace = None,
+    lost_reads: LostReads | None = None,
 ) -> Link:
     """Join a live run as a consumer that is not in the run file.
 
     `inputs` has the keys of the run file's inputs. Reading begins at `link.next_time(input)`.
+    With `lost_reads="prevent"`, each get waits until no power cut can take its steps.
     """
     from gridlink.client.joining.eastward_fields import refuse_eastward_vectors
     from gridlink.config.runfile import guest
@@ -225,7 +237,7 @@ def attach(
 
     folder = find_folder(run)
     manifest = folder.manifest()
-    spec = guest(manifest.run, name, ranks, inputs, why_no_shares)
+    spec = guest(manifest.run, name, ranks, inputs, why_no_shares, lost_reads)
     wanted = couplings({**manifest.run.components, name: spec}).values()
     refuse_maps_for_gradients(each for each in wanted if each.consumer == name)
     if _role.get() == "viewer":
@@ -322,6 +334,7 @@ def enter(
         join = m.Join(socket.gethostname(), os.getpid(), address, rank_carryover is not None)
         join.restart_time, join.has_left = session.restart_time, session.left_at is not None
         join.launch = session.vouching.launch
+        join.lost_reads = session.lost_reads = _lost_reads(run, spec, guest)
         with signals.held:
             call = session.submit(join, m.Joined, rank_carryover or registered)
             joined = session.wait(call, patience=patience)
@@ -376,6 +389,17 @@ def enter(
     link = make_link(locator.folder, run, spec, registration, session, outputs, inputs, initial)
     link.couplings = present
     return link
+
+
+def _lost_reads(run: RunSpec, spec: ComponentSpec, guest: bool) -> LostReads:
+    """What its gets wait for. A rank that goes back with its producers need wait for no disk.
+
+    Nor need a guest that is to fail, since a power cut that takes steps drops every guest.
+    """
+    if spec.checkpoint_every or run.recovers_together:
+        return "accept"
+    chosen = spec.lost_reads or _LOST_READS.get(_role.get(), "fail")
+    return "accept" if guest and chosen == "fail" else chosen
 
 
 def _claim_as_guest(session: Session, wish: m.AttachGuest, patience: float) -> str:

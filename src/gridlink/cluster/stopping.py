@@ -72,8 +72,6 @@ class Stopping:
         """By shard, what its last report had for `RunRecord.unsaved`."""
         self._voters: set[int] = set()
         """The lives that have been seen to vote. One slow answer of etcd's takes no record away."""
-        self.untold: set[str] = set()
-        """The shards whose replays cannot be compared, which the next job will let pass."""
         self.told: set[str] = set()
         """The brokers that are known to have heard of the stop."""
         self._saved_before = view.run.saved_in
@@ -179,7 +177,7 @@ class Stopping:
                 "seeds' disks."
             )
             self.failure = Failure("NotSaved", text)
-        if text := self._uncompared() or self._repeatable({*unsaved, *unseen}):
+        if text := self._repeatable({*unsaved, *unseen}):
             self.failure = Failure(
                 "NotSaved", f"{self.failure.text} {text}" if self.failure else text
             )
@@ -203,17 +201,6 @@ class Stopping:
 
         can_restart = all(spec.command and spec.can_restart for spec in run.components.values())
         return REPEATABLE if can_restart and all(map(is_mended, struck)) else ""
-
-    def _uncompared(self) -> str:
-        for name, spec in self._view.spec.components.items() if self.untold else ():
-            struck = self.untold & self._view.components[name].shards.keys()
-            if struck and spec.outputs and spec.replay == "exact":
-                return (
-                    f"The run has stopped, but a power cut may have taken steps of {name} that "
-                    "others have read, and no disk has their digests. The next job cannot compare "
-                    "the replay: unless the models restart to the same bits, use `gridlink rewind`."
-                )
-        return ""
 
     def _returning(self) -> bool:
         """Whether a machine whose broker has just died may yet be told that all has finished."""

@@ -117,7 +117,7 @@ class MixedRunFile:
     def _alone(self, name: str, table: Table) -> ComponentSpec:
         """What it takes to start a model."""
         own = "ranks", "command", "starts_ranks", "het_group", "cwd", "env", "ok_statuses"
-        table.allow("oasis", "inputs", "replay", "detach_on_close", *own)
+        table.allow("oasis", "inputs", "replay", "lost_reads", "detach_on_close", *own)
         table.require("command", '"mpirun -n 4 ./ocean"')
         table.table("inputs")
         values = {"components": {name: {key: table.values[key] for key in own if key in table}}}

@@ -1,11 +1,10 @@
-/* Threads that answer ranks' usual calls, and write digests, without the GIL. See lines.py.
+/* Threads that answer ranks' usual calls without the GIL. See lines.py.
  *
  * Nothing here decides. Whatever they have done goes into one queue, from which Python takes it in.
  * Each thread is a loop round steps that do not block, and the simulator drives the same steps.
  */
 #include "../regrid/memory.h"
 
-#include <fcntl.h>
 #include <pthread.h>
 #include <structmember.h>
 #include <sys/epoll.h>
@@ -17,12 +16,12 @@
 #include "cipher.h"
 #include "frame.h"
 
-typedef enum { GRANTED, PASSED, ENDED, WRITTEN } Kind;
+typedef enum { GRANTED, PASSED, ENDED } Kind;
 
 typedef struct Event {
     struct Event *next;
     Kind kind;
-    long source; /* the number of a line or a writer */
+    long source; /* the number of a line */
     char *body;
     Header header;
     char text[];
@@ -30,7 +29,7 @@ typedef struct Event {
 
 typedef struct {
     PyObject_HEAD
-    pthread_mutex_t lock; /* also for the grants, and for what the writers have to write */
+    pthread_mutex_t lock; /* also for the grants */
     Event *first, *last;
     long room, bytes; /* for bodies, and of those in the queue */
     long round;       /* how often it has been emptied */
@@ -109,11 +108,6 @@ static PyTypeObject QueueType = {
                                   {NULL}},
 };
 
-typedef struct Line Line;
-static void say(Line *line, const char *bytes, size_t size);
-static void serve_ready(int epoll, bool waits);
-
-#include "digest_writer.h"
 #include "grants.h"
 #include "line.h"
 
@@ -123,6 +117,6 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_lines", NULL, -
 PyMODINIT_FUNC PyInit__lines(void) {
     import_array();
     PyObject *module = load_xxh3() ? PyModule_Create(&definition) : NULL;
-    bool made = module && !PyModule_AddType(module, &QueueType) && !PyModule_AddType(module, &WriterType);
+    bool made = module && !PyModule_AddType(module, &QueueType);
     return made && !PyModule_AddType(module, &LineType) ? module : NULL;
 }

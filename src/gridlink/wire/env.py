@@ -7,7 +7,7 @@ from gridlink.wire.body import Body
 from gridlink.wire.courier.core import Courier, Lane
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.inbox import Inbox
-from gridlink.wire.lines import Line, Lines, Taken, Writer
+from gridlink.wire.lines import Line, Lines, Taken
 from gridlink.wire.messages import Message
 from gridlink.wire.segment import Segment
 
@@ -33,8 +33,8 @@ class Peer(Protocol):
 
     def close(self) -> None: ...
 
-    def lend(self, taken: Taken, writer: Writer | None, to_writer: bool = False) -> Line | None:
-        """Have a native thread read it from now on, which may be the writer's own.
+    def lend(self, taken: Taken) -> Line | None:
+        """Have a native thread read it from now on.
 
         It is for the handler of one of its messages, and gives None if that cannot be done now.
         """
@@ -81,9 +81,6 @@ class Env(Protocol):
         failed: Callable[[Exception], None],
     ) -> None:
         """Run a job that blocks or takes long on another thread, and call back on this one."""
-
-    def run_writer(self, writer: Writer) -> None:
-        """Give it a thread, unless it has one. Raises OSError at the process's limits."""
 
     def redeliver(self, peer: Peer, message: Message, body: Body | None) -> None:
         """Receive a message again, at once. If it is at fault, only its connection is closed."""

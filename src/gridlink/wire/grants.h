@@ -1,17 +1,18 @@
 /* Matching a call's MessagePack against a grant. `Grant` in lines.py says what the parts are. */
 
-enum { KEPT_DIGEST = 8, LONGEST_NUMBER = 9 };
+enum { LONGEST_NUMBER = 9, LONGEST_ANSWER = 96 };
 
 typedef struct { const char *data; Py_ssize_t size; } Span;
 
 typedef struct {
     PyObject *parts; /* which own the spans */
-    Span start, end, answer_start, answer_end, entry;
+    Span start, end, answer_start, answer_end;
     int64_t first, last, stride;
     long round, untaken; /* how many calls it has put into the queue, in which of its rounds */
 } Grant;
 
 typedef struct { int64_t time; Span digest, ticket; } Call;
+typedef struct { size_t size; char frame[LONGEST_ANSWER]; } Answer;
 
 /* Steps over one value, or the head of an array. Gives its number or length, or -1 for any other kind. */
 static int64_t skip(const char **at, const char *end) {
@@ -42,8 +43,7 @@ static bool matches(const Grant *grant, const Event *frame, Call *call) {
     const char *ticket = call->ticket.data, *digest = call->digest.data;
     if (ticket - frame->text < grant->end.size || !begins_with(ticket - grant->end.size, ticket, grant->end)) return false;
     if (frame->body ? !digest || memcmp(digest, frame->header.digest, DIGEST) : grant->stride) return false;
-    return grant->first <= call->time && call->time <= grant->last && call->ticket.size <= LONGEST_NUMBER &&
-           (digest || !grant->entry.size);
+    return grant->first <= call->time && call->time <= grant->last && call->ticket.size <= LONGEST_NUMBER;
 }
 
 static void make_answer(const Grant *grant, const Call *call, Answer *answer) {
@@ -52,12 +52,4 @@ static void make_answer(const Grant *grant, const Call *call, Answer *answer) {
     for (size_t k = 0; k < Py_ARRAY_LENGTH(parts); k++) at = mempcpy(at, parts[k].data, parts[k].size);
     memcpy(answer->frame, &(Header){htole32(at - text)}, sizeof(Header));
     answer->size = at - answer->frame;
-}
-
-static long add_entry(Writer *writer, const Grant *grant, const Call *call) {
-    char rest[LONGEST_NUMBER + 2 + KEPT_DIGEST] = {0xcf, [LONGEST_NUMBER] = 0xc4, KEPT_DIGEST};
-    memcpy(rest + 1, &(uint64_t){htobe64(call->time)}, 8);
-    memcpy(rest + LONGEST_NUMBER + 2, call->digest.data, KEPT_DIGEST);
-    append(&writer->entries, grant->entry.data, grant->entry.size), append(&writer->entries, rest, sizeof rest);
-    return ++writer->added;
 }

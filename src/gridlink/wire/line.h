@@ -1,12 +1,19 @@
 /* A rank's connection, which a thread reads for as long as it lasts. */
 
-enum { BOUNCE = 128 << 10, HUGE_BODY = 4 << 20, TLS_RECORD = 16 << 10, MOST_READS = 4, MOST_EVENTS = 64 };
-enum { MOST_PIECES = 4, MOST_CALLS = 64 }; /* on one grant, before Python is woken: far must not be late to fold */
+enum { PAGE = 4096, BOUNCE = 128 << 10, HUGE_BODY = 4 << 20, TLS_RECORD = 16 << 10, MOST_READS = 4, MOST_EVENTS = 64 };
+enum { MOST_PIECES = 4, MOST_CALLS = 32 }; /* on one grant, before Python is woken to fold, or to renew a horizon */
 
-struct Line {
+typedef struct { char *data; size_t size, room; } Bytes;
+
+static void append(Bytes *bytes, const void *more, size_t size) {
+    if (bytes->size + size > bytes->room) bytes->data = need(realloc(bytes->data, bytes->room = 2 * (bytes->size + size)));
+    if (size) memcpy(bytes->data + bytes->size, more, size);
+    bytes->size += size;
+}
+
+typedef struct {
     PyObject_HEAD
     Queue *queue;
-    Writer *writer;
     Cipher *cipher;
     long number;
     Bytes grants;
@@ -16,12 +23,11 @@ struct Line {
     size_t lacking;
     Header header;
     Event *frame;
-    long entry; /* for its digest, if that is on its way to the disk */
     void *hasher;
     pthread_mutex_t sending;
     Bytes said; /* while it has no socket */
     int socket, epoll, awaited, error;
-};
+} Line;
 
 #define EACH_GRANT(grant, line) \
     for (Grant *grant = (Grant *)line->grants.data; (char *)grant - line->grants.data < (ptrdiff_t)line->grants.size; grant++)
@@ -38,32 +44,16 @@ static void say(Line *self, const char *bytes, size_t size) {
     pthread_mutex_unlock(&self->sending);
 }
 
-static bool is_writers_own(const Line *self) { return self->writer && self->epoll >= 0 && self->epoll == self->writer->epoll; }
-
-static void unlock_line(Line *self, bool urgent) {
-    self->writer && !is_writers_own(self) ? unlock_and_rouse(self->writer, urgent) : unlock(self->queue, urgent);
-}
-
 static Grant *find_grant(Line *self, Call *call) {
     if (self->passed > self->handled || (self->frame->body && self->queue->bytes > self->queue->room)) return NULL;
     EACH_GRANT(grant, self) if (matches(grant, self->frame, call)) return grant;
     return NULL;
 }
 
-/* So the disk works while the piece travels. */
-static void write_ahead(Line *self) {
-    Call call;
-    lock(self->queue);
-    Grant *grant = find_grant(self, &call);
-    if (grant && grant->entry.size) self->entry = add_entry(self->writer, grant, &call);
-    unlock_line(self, false);
-}
-
 /* The frame is whole. It is matched and queued under the lock that revokes. */
 static void land(Line *self) {
     Queue *queue = self->queue;
-    Writer *writer = self->writer;
-    Answer answer = {self};
+    Answer answer = {0};
     Call call;
     lock(queue);
     Grant *grant = find_grant(self, &call);
@@ -71,17 +61,15 @@ static void land(Line *self) {
         grant->first += grant->stride, grant->last += grant->stride;
         grant->untaken = grant->round == queue->round ? grant->untaken + 1 : 1, grant->round = queue->round;
         if (grant->answer_start.size) make_answer(grant, &call, &answer);
-        if (grant->entry.size) answer.entry = self->entry > writer->abandoned ? self->entry : add_entry(writer, grant, &call);
-        if (answer.entry && answer.entry > writer->written) append(&writer->answers, &answer, sizeof answer), answer.size = 0;
     }
     push(queue, self->frame, grant ? GRANTED : PASSED, self->number);
-    self->passed += !grant, self->frame = NULL, self->entry = 0;
-    unlock_line(self, !grant || grant->untaken >= (grant->stride ? MOST_PIECES : MOST_CALLS));
+    self->passed += !grant, self->frame = NULL;
+    unlock(queue, !grant || grant->untaken >= (grant->stride ? MOST_PIECES : MOST_CALLS));
     if (answer.size) say(self, answer.frame, answer.size);
 }
 
-/* One part of a frame is whole, and `at_hand` more bytes have come. Gives 0, or a reason as `errno`. */
-static int next_part(Line *self, size_t at_hand) {
+/* One part of a frame is whole. Gives 0, or a reason as `errno`. */
+static int next_part(Line *self) {
     Header *header = &self->header;
     if (self->part == HEADER) {
         header->length = le32toh(header->length), header->size = le64toh(header->size);
@@ -93,7 +81,6 @@ static int next_part(Line *self, size_t at_hand) {
         char *body = self->frame->body = malloc(Py_MAX(header->size, 1));
         if (!body) return ENOMEM;
         if (header->size >= HUGE_BODY) madvise(body + -(uintptr_t)body % PAGE, header->size - PAGE, MADV_HUGEPAGE);
-        if (self->writer && header->size > at_hand) write_ahead(self);
         self->part = BODY, self->place = body, self->lacking = header->size;
         xxh3.reset(self->hasher);
     } else {
@@ -113,7 +100,7 @@ static int absorb(Line *self, const char *bytes, size_t count) {
         self->part == BODY ? hash_and_stream(self->hasher, self->place, bytes, here) : (void)memcpy(self->place, bytes, here);
         self->place += here, self->lacking -= here, count -= here;
         for (int error; !self->lacking;)
-            if ((error = next_part(self, count))) return error;
+            if ((error = next_part(self))) return error;
     }
     return 0;
 }
@@ -126,7 +113,6 @@ static void end_line(Line *self, int error) {
     pthread_mutex_unlock(&self->sending);
     Queue *queue = self->queue;
     lock(queue);
-    if (is_writers_own(self)) self->writer->lines--;
     push(queue, need(calloc(1, sizeof(Event))), ENDED, self->number);
     unlock(queue, true);
 }
@@ -145,25 +131,18 @@ static void read_line(Line *self, char *bounce) {
     if (count < BOUNCE || to_come < (size_t)self->awaited) await_rest(self->socket, to_come, &self->awaited);
 }
 
-static void serve_ready(int epoll, bool waits) {
+static PyObject *serve(PyObject *module, PyObject *lines) {
     _Alignas(LINE) char bounce[BOUNCE];
     struct epoll_event events[MOST_EVENTS];
-    for (int k = 0, count = epoll_wait(epoll, events, MOST_EVENTS, waits ? -1 : 0); k < count; k++)
-        if (events[k].data.ptr) read_line(events[k].data.ptr, bounce);
-}
-
-static PyObject *serve(PyObject *module, PyObject *lines) {
     int epoll = PyObject_AsFileDescriptor(lines);
     if (epoll < 0) return NULL;
-    for (PyEval_SaveThread();;) serve_ready(epoll, true);
+    for (PyEval_SaveThread();;)
+        for (int k = 0, count = epoll_wait(epoll, events, MOST_EVENTS, -1); k < count; k++) read_line(events[k].data.ptr, bounce);
 }
 
 static PyObject *line_connect(Line *self, PyObject *args) {
     if (!PyArg_ParseTuple(args, "ii|O", &self->socket, &self->epoll, &self->cipher)) return NULL;
-    lock(self->queue);
     int failed = epoll_ctl(self->epoll, EPOLL_CTL_ADD, self->socket, &(struct epoll_event){EPOLLIN, {self}});
-    if (!failed && is_writers_own(self)) self->writer->lines++;
-    unlock(self->queue, false);
     return failed ? PyErr_SetFromErrno(PyExc_OSError) : Py_NewRef(Py_None);
 }
 
@@ -183,13 +162,12 @@ static PyObject *line_send(Line *self, PyObject *bytes) {
 
 static PyObject *line_allow(Line *self, PyObject *parts) {
     Grant new = {parts}, old = {0};
-    if (!PyArg_ParseTuple(parts, "y#y#y#y#y#LLL", &new.start.data, &new.start.size, &new.end.data, &new.end.size,
+    if (!PyArg_ParseTuple(parts, "y#y#y#y#LLL", &new.start.data, &new.start.size, &new.end.data, &new.end.size,
                           &new.answer_start.data, &new.answer_start.size, &new.answer_end.data, &new.answer_end.size,
-                          &new.entry.data, &new.entry.size, &new.first, &new.last, &new.stride))
+                          &new.first, &new.last, &new.stride))
         return NULL;
-    if (sizeof(Header) + new.answer_start.size + LONGEST_NUMBER + new.answer_end.size > LONGEST_ANSWER ||
-        (new.entry.size && !self->writer))
-        return PyErr_Format(PyExc_ValueError, "a grant's answer is too long, or its entry has no writer");
+    if (sizeof(Header) + new.answer_start.size + LONGEST_NUMBER + new.answer_end.size > LONGEST_ANSWER)
+        return PyErr_Format(PyExc_ValueError, "a grant's answer is too long");
     Py_INCREF(parts), lock(self->queue);
     EACH_GRANT(grant, self)
         if (grant->start.size == new.start.size && !memcmp(grant->start.data, new.start.data, new.start.size))
@@ -207,27 +185,22 @@ static PyObject *line_clear(Line *self, PyObject *unused) {
 }
 
 static PyObject *line_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
-    PyObject *queue, *writer = NULL;
+    PyObject *queue;
     long number;
-    if (!PyArg_ParseTuple(args, "O!l|O!", &QueueType, &queue, &number, &WriterType, &writer)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!l", &QueueType, &queue, &number)) return NULL;
     Line *self = (Line *)type->tp_alloc(type, 0);
     if (!self) return NULL;
-    self->queue = (Queue *)Py_NewRef(queue), self->writer = (Writer *)Py_XNewRef(writer), self->number = number;
+    self->queue = (Queue *)Py_NewRef(queue), self->number = number;
     self->place = (char *)&self->header, self->lacking = sizeof(Header), self->socket = self->epoll = -1;
     self->hasher = need(xxh3.create());
     return (PyObject *)self;
 }
 
 static void line_free(Line *self) {
-    if (self->writer) {
-        pthread_mutex_lock(&self->writer->answering), lock(self->queue);
-        sift_answers(self->writer, self);
-        unlock(self->queue, false), pthread_mutex_unlock(&self->writer->answering);
-    }
     Py_DECREF(line_clear(self, NULL));
     if (self->frame) free(self->frame->body);
     free(self->frame), free(self->grants.data), free(self->said.data), xxh3.free(self->hasher);
-    Py_XDECREF(self->writer), Py_DECREF(self->queue);
+    Py_DECREF(self->queue);
     Py_TYPE(self)->tp_free(self);
 }
 

@@ -108,7 +108,11 @@ class Scenario:
     def text(self):
         run = {"begin": self.begin} | ({"end": self.end} if self.end else {})
         tables = {"run": run, "storage": self.storage, "timeouts": {"lost": "40s"}}
-        tables |= {f"components.{name}": keys for name, keys in self.components.items()}
+        for name, keys in self.components.items():
+            tables[f"components.{name}"] = dict(keys)
+            if keys["inputs"] and "checkpoint_every" not in keys:  # It must outlast a power cut.
+                choice = "prevent" if name == READERS[0] else "accept"
+                tables[f"components.{name}"]["lost_reads"] = choice
         tables |= {f"components.{ARCHIVER}": self.archiver} if self.archiver else {}
         return "".join(
             f"[{name}]\n" + "".join(f"{key} = {_toml(value)}\n" for key, value in keys.items())

@@ -2,6 +2,8 @@
 
 from statistics import median
 
+from msgspec.structs import replace
+
 from gridlink.config.spec import RunSpec
 from tests.simulator.clock import sleep
 from tests.simulator.puppet import Puppet, joined, result
@@ -32,7 +34,7 @@ def play(story, durability, homes=APART, brokers=5):
         expect(world.whole)
         story(world, exchange)
 
-    air = component(1, "ocean", produces=False)
+    air = replace(component(1, "ocean", produces=False), lost_reads="fail")
     run = RunSpec(components={"ocean": component(1), "air": air}, durability=durability)
     world = World(Scenario(run, homes, brokers, traces=True), 0, model=Puppet)
     world.play(script)

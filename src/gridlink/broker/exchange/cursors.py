@@ -111,6 +111,10 @@ class CursorReporter:
         for shard in self._epoch.view.producers_for(self._coupling, self._epoch.shard):
             self.needs[shard] = tables[shard].needs if shard in tables else {}
 
+    def sources_of(self, rank: int) -> list[str]:
+        """The producer shards that the rank needs."""
+        return [shard for shard, needs in self.needs.items() if needs.get(rank)]
+
     def renew(self) -> list[str]:
         """The shards at a new place, or on a new connection, which know of no earlier request."""
         renewed = []
@@ -269,8 +273,9 @@ class CursorReporter:
         return unread
 
     def bound_of_offers(self, rank: int) -> int:
-        """For `Delivery.unmade`."""
-        if not self.members[rank].cursors[self._coupling.name].forgot_offers:
+        """For `Delivery.unmade`, if no horizon says which reads a power cut has left in doubt."""
+        cursor = self.members[rank].cursors[self._coupling.name]
+        if not cursor.forgot_offers or self._epoch.state.knows_horizons:
             return 0
         has_sources = any(needs.get(rank) for needs in self.needs.values())
         if self._coupling.checkpoint_every and not has_sources:  # Or else its gets' traces tell.
@@ -286,7 +291,8 @@ class CursorReporter:
             return 0
         if coupling.checkpoint_every:
             return coupling.first_from(coupling.overdue_from(checkpoint))
-        return m.ANY if state.untraced in ("untold", "told") else 0  # or else its gets' traces tell
+        is_unknown = state.horizons.are_unknown or state.untraced in ("untold", "told")
+        return m.ANY if is_unknown else 0  # Or else an earlier release has traced its gets.
 
     def _restart(self) -> int:
         """The first read that the consumer's checkpoint does not show to be made."""
@@ -296,8 +302,7 @@ class CursorReporter:
         return coupling.unread_at(self._epoch.view.restart_time(coupling.consumer))
 
     def _first_unmade(self, rank: int) -> int:
-        needed = (shard for shard, needs in self.needs.items() if needs.get(rank))
-        return min((self.unmade.get(shard, 0) for shard in needed), default=m.ANY)
+        return min((self.unmade.get(shard, 0) for shard in self.sources_of(rank)), default=m.ANY)
 
     def _is_held_past(self, rank: int, read: int) -> bool:
         """The read's note may have been lost. A new life that is in a call for a later time has

@@ -21,10 +21,10 @@ _STUCK = 10.0
 
 class DiskWatch:
     def __init__(
-        self, context: Context, disk: Disk, marks: Callable[[], Iterable[float]] = tuple
+        self, context: Context, disk: Disk, small_writes: Callable[[], Iterable[float]] = tuple
     ) -> None:
-        """`marks` gives the time at which each write of a mark that is under way began."""
-        self._context, self._disk, self._marks = context, disk, marks
+        """`small_writes` gives the start of each write of a mark or horizon that is under way."""
+        self._context, self._disk, self._small_writes = context, disk, small_writes
         self._told_at = self._woke_at = context.env.now()
         self.error = ""
 
@@ -36,8 +36,7 @@ class DiskWatch:
         context, self.error = self._context, ""
         spans = [store.writing for store in stores if store.writing]
         spans += [(max(began, self._woke_at), size) for began, size in self._disk.steps()]
-        small = *context.env.lines.writes(), *self._marks()
-        spans += [(max(began, self._woke_at), 0) for began in small]
+        spans += [(max(began, self._woke_at), 0) for began in self._small_writes()]
         if not spans:
             return
         now = context.env.now()

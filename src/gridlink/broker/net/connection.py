@@ -20,7 +20,7 @@ from gridlink.wire.body import Body, Buffer
 from gridlink.wire.channel import GREETING_SECONDS, Channel, Received, Refused
 from gridlink.wire.courier.core import Courier, Lane
 from gridlink.wire.inbox import Inbox
-from gridlink.wire.lines import Line, Taken, Writer
+from gridlink.wire.lines import Line, Taken
 from gridlink.wire.messages import Bundle, Hello, Message, Okay, Put
 from gridlink.wire.segment import Segment
 from gridlink.wire.shared_memory import SharedMemory
@@ -80,7 +80,7 @@ class Connection:
                 self._queued = True
                 self._poller.flush_soon(self)
 
-    def lend(self, taken: Taken, writer: Writer | None, to_writer: bool = False) -> Line | None:
+    def lend(self, taken: Taken) -> Line | None:
         """The turn may be another thread's, while the main one reads this socket."""
         if self._line or self.closed or self._shared:
             return None
@@ -88,9 +88,8 @@ class Connection:
         with suppress(OSError), self._sending, self._reading:
             is_read = not self._received and self._channel.is_between_frames()
             if is_read and self._watched == EPOLLIN:  # or a frame may be half sent
-                epoll = writer.epoll if writer and to_writer else threads.reader()
-                connection = self._descriptor, epoll, *self._channel.ciphers()
-                self._line = threads.lines.open(taken, self._pass, writer, *connection)
+                connection = self._descriptor, threads.reader(), *self._channel.ciphers()
+                self._line = threads.lines.open(taken, self._pass, *connection)
                 self._poller.watch(self._descriptor, EPOLLONESHOT, False)
         return self._line
 

@@ -3,7 +3,7 @@
 from math import inf
 
 from gridlink.wire.body import Body
-from gridlink.wire.lines import Taken, Writer
+from gridlink.wire.lines import Taken
 from gridlink.wire.messages import Message
 from gridlink.wire.segment import Segment
 
@@ -20,7 +20,7 @@ class FailedDial:
     def close(self) -> None:
         pass
 
-    def lend(self, taken: Taken, writer: Writer | None, to_writer: bool = False) -> None:
+    def lend(self, taken: Taken) -> None:
         pass
 
     def probe_rarely(self, seconds: int) -> None:

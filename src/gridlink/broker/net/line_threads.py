@@ -1,4 +1,4 @@
-"""The native threads that read lines and write digests. Each is started when it is first needed."""
+"""The native threads that read lines. Each is started when it is first needed."""
 
 import errno
 import os
@@ -8,7 +8,7 @@ from select import epoll
 
 from gridlink.broker.net.poller import Poller
 from gridlink.wire._lines import serve
-from gridlink.wire.lines import Lines, Writer
+from gridlink.wire.lines import Lines
 
 
 class LineThreads:
@@ -16,7 +16,6 @@ class LineThreads:
         bell = os.eventfd(0, os.EFD_CLOEXEC)
         self.lines = Lines(bell)
         self._readers, self._lent = [epoll() for _ in range(max(1, poller.threads))], 0
-        self._writers: set[Writer] = set()
         poller.begin_turn.append(self.lines.take_in)
         poller.add_bell(bell)
 
@@ -27,15 +26,6 @@ class LineThreads:
             _start("lines", serve, lines)
         self._lent += 1
         return lines.fileno()
-
-    def run(self, writer: Writer) -> None:
-        if writer not in self._writers:
-            _start("digests", self._write, Writer.run, writer)
-            self._writers.add(writer)
-
-    def _write(self, run: Callable[[Writer], None], writer: Writer) -> None:
-        run(writer)
-        self._writers.discard(writer)
 
 
 def _start(name: str, run: Callable[..., None], *arguments: object) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.storage.ack_mark import mark_of
-from gridlink.broker.storage.digest_log import PATIENCE
+from gridlink.broker.storage.horizon_log import PATIENCE
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from gridlink.broker.epoch import ShardEpoch
-from gridlink.broker.storage.digest_log import PATIENCE
+from gridlink.broker.storage.horizon_log import PATIENCE
 from gridlink.wire import messages as m
 
 _LOOK = 0.25

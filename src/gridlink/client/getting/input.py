@@ -17,6 +17,7 @@ from gridlink.client.getting.assembler import FrameAssembler, Layout
 from gridlink.client.getting.bundled import BoardSource
 from gridlink.client.getting.confirmation import Confirmation
 from gridlink.client.getting.read_cursor import ReadCursor, ReadReceipt
+from gridlink.client.getting.securing import Securing
 from gridlink.client.getting.source import Source
 from gridlink.client.getting.unit_conversion import assembler_for
 from gridlink.client.getting.versions import of_its_time
@@ -60,6 +61,7 @@ class Input:
         self.builds_ahead = self.wants_building = False
         self.next_frame: Frame | None = None
         self._confirmation = Confirmation(session)
+        self._securing = Securing(session, self._name)
         self._unconfirmed: tuple[int, Frame] | None = None
         """An attachment, and the frame of a get that timed out on it for want of only that."""
         self._note_in: RankSegment | None = None
@@ -76,7 +78,7 @@ class Input:
         cursor = self.cursor
         return bool(
             self.source
-            and not self._session.old_grid
+            and not (self._session.old_grid or self._securing.is_needed)
             and cursor.noted_in
             and cursor.noted_in is self._session.segment
             and (cursor.next or 0) >= cursor.offered
@@ -115,6 +117,8 @@ class Input:
         self._unconfirmed, built_at = (session.attachment, frame), self._now()
         poll = session.poll(self._name, time)
         try:
+            if self._securing.is_needed:
+                self._securing.wait(time, deadline, poll)
             self._confirmation.wait(began, deadline, poll)
         finally:
             self.waited += self._now() - built_at

@@ -76,5 +76,5 @@ class PendingCall(Generic[R]):
             text = f"{stall} If they are only slow, raise timeouts.stalled."
             error = "PeerStalled"
         reads = isinstance(message, m.Get | m.GetOldestRead | m.GetCoverage | m.ConfirmLife)
-        kind = error if reads else "NotSaved"
+        kind = error if reads or isinstance(message, m.SecureRead) else "NotSaved"
         return Failure(kind, text, *who, getattr(message, "time", None))

@@ -99,8 +99,6 @@ class ProgressThread:
                 if poller.now() >= tend_at:
                     tend_at = poller.now() + _ROUND
                     session.tend_after(_ROUND)
-                elif session.offers:
-                    session.offers.give_up_late()
                 self._idle()
                 self.watch_if_busy()
                 self._count_calm()

@@ -200,4 +200,4 @@ def _has_checkpoint(record: ComponentRecord) -> bool:
 
 def _age(p: Placement) -> tuple[object, ...]:
     stage = p.epoch, p.active, not p.partial, p.closed_at != NEVER
-    return stage, p.lag_report, p.acked, len(p.written_off)
+    return stage, p.acked, len(p.written_off)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from gridlink.broker.planning.weights_report import first_wanted
 from gridlink.broker.state.rank_state import RankState
-from gridlink.broker.state.shard_state import output_name
+from gridlink.broker.state.shard_state import ShardState
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.cuts import cannot_go_back, own_program
 from gridlink.config.edits.earlier_fields import Reads
@@ -25,6 +25,7 @@ from gridlink.launch.edits.made_reads import unfinished
 from gridlink.launch.edits.plans import Needs, goes_by_one, needs_of
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.wire.carryover import Position
+from gridlink.wire.horizons import gets_name, output_name
 from gridlink.wire.messages import ANY
 
 
@@ -231,8 +232,9 @@ class Level:
             spec, members = self.run.components.get(name), state.members.get(name, {})
             if not (spec and members):
                 continue
+            self._refuse_lost_reads(coupling, state)
             # An old shard has no list of them. But nobody has read a put that had to wait.
-            unread = ANY if state.has_unknown_loss else 0
+            unread = ANY if state.has_unknown_loss and not state.knows_horizons else 0
             if unread and coupling.checkpoint_every:
                 checkpoint = state.checkpoints_at_loss.get(coupling.consumer)
                 unread = ANY if checkpoint is None else coupling.overdue_from(checkpoint)
@@ -248,6 +250,24 @@ class Level:
                     f"a power cut may have taken puts of {name} that {coupling.consumer} has read"
                     + way * bool(unread and is_unsure)
                 )
+
+    def _refuse_lost_reads(self, coupling: Coupling, source: ShardState) -> None:
+        """An edit carries no horizon over, so it would lift a reader's refusal."""
+        reader = self.run.components.get(name := coupling.consumer)
+        if not source.losses or reader is None or reader.lost_reads == "accept":
+            return
+        for state in self.stored_run.states.values():
+            for rank, member in state.members.get(name, {}).items():
+                sources = source.members[coupling.producer].keys()
+                losses = source.lost_from(coupling, sources & self.needs(coupling).get(rank, ()))
+                lost = state.horizons.first_lost(
+                    gets_name(name, rank, coupling.name), coupling, losses
+                )
+                if lost and member.lost_reads != "accept":
+                    raise uneven(
+                        f"a power cut has taken puts of {coupling.producer} that {name} may have "
+                        f'read (to keep those reads, give {name} lost_reads = "accept")'
+                    )
 
     def _goes_on(self, name: str) -> int:
         old, new = self._view.specs[name], self.run.components[name]

@@ -1,4 +1,4 @@
-"""A run whose writes of digests a test can spoil."""
+"""A run whose writes of horizons a test can spoil."""
 
 import shutil
 
@@ -6,15 +6,18 @@ import pytest
 from msgspec.structs import replace
 
 import gridlink
+from gridlink.broker.disk import FolderDisk
+from gridlink.broker.storage.horizon_log import HorizonLog
+from gridlink.wire import heirs
+from tests.harness import PATIENCE
 from tests.support.mishaps import cut_power
 from tests.support.stories import exchange, pair
-from tests.support.visible_writes import VISIBLE_WRITES
 
 _FAULTS = """
 import errno, os, time
 
 def is_marked(path, fault):
-    return str(path).endswith(".digests") and os.path.exists(f"{os.path.dirname(path)}.{fault}")
+    return str(path).endswith(".horizons") and os.path.exists(f"{os.path.dirname(path)}.{fault}")
 
 def pwritev(file, *more, real=os.pwritev):
     path = os.readlink(f"/proc/self/fd/{file}")
@@ -40,11 +43,11 @@ EVERY_BROKER = ["b0", "b1", "b2", "b3"]
 def begin(story, tmp_path, monkeypatch):
     """Gives the run, the ocean and the air, which are one step past a checkpoint."""
 
-    def start(more="", checkpoint=True, **settings):
-        (tmp_path / "sitecustomize.py").write_text(VISIBLE_WRITES + _FAULTS)
+    def start(more="", checkpoint=True, air=None, **settings):
+        (tmp_path / "sitecustomize.py").write_text(_FAULTS)
         monkeypatch.setenv("PYTHONPATH", str(tmp_path))
         settings["checkpoint_every"] = 20 if checkpoint else 100
-        run = story(more + pair(settings, max_behind=20), brokers=4)
+        run = story(more + pair(settings, air, max_behind=20), brokers=4)
         ocean, air = run.link("ocean", broker="b1"), run.link("air", broker="b2")
         exchange(ocean, air, 0, 10)
         if checkpoint:
@@ -73,15 +76,21 @@ def restart(run, links, lost=()):
     return run.up().link("ocean", broker="b1")
 
 
-def assert_refused_until_excused(run, *producers):
-    """Of a stopped run. After one job under "keep-first", they may be exact again."""
-    exact = run.spec
-    for name in producers:
-        with pytest.raises(gridlink.ReplayMismatch, match="could not be compared"):
-            run.up().link(name)
-        run.down()
-        lenient = {name: replace(exact.components[name], replay="keep-first")}
-        run.spec = replace(exact, components=exact.components | lenient)
-        run.up().link(name).close()
-        run.down()
-        run.spec = exact
+def on_disk(run, broker, shard="b2"):
+    """What a power cut would leave of the shard's horizons."""
+    disk = FolderDisk(heirs.newest(run.folder.data_dir(broker)), ".horizons")
+    return HorizonLog(None, disk, shard).read(0, 0, 0)
+
+
+def assert_refused(air, lost_from):
+    """Its first get names the first lost put, and both remedies."""
+    with pytest.raises(gridlink.DataLost, match=r'gridlink rewind.*lost_reads = "accept"') as error:
+        air.get("ocean", air.next_time("ocean"), timeout=PATIENCE)
+    assert (error.value.component, error.value.time) == ("ocean", lost_from)
+
+
+def with_lost_reads(run, choice, component="air"):
+    """For the run's next start."""
+    reader = replace(run.spec.components[component], lost_reads=choice)
+    run.spec = replace(run.spec, components=run.spec.components | {component: reader})
+    return run

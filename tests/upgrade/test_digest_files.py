@@ -1,10 +1,10 @@
-"""Which digest a holder's files name for a step."""
+"""Which digest an earlier release's files name for a step."""
 
 import pytest
 from msgspec import msgpack
 
 from gridlink.broker.disk import FolderDisk
-from gridlink.broker.storage.digest_log import DigestLog
+from gridlink.broker.storage.horizon_log import HorizonLog
 from gridlink.wire.body import Body
 
 NAME, UNSEEN, SEEN = "ocean 0 out", b"unseen..", b"seen...."
@@ -22,7 +22,7 @@ def read(folder, *texts):
     disk = FolderDisk(folder, ".digests")
     records = [len(text).to_bytes(4, "little") + Body.of(text).digest + text for text in texts]
     disk.write("b1", 1, 0, [record.ljust(disk.block, b"\0") for record in records])
-    return DigestLog(None, disk, "b1").read(1, 0)
+    return HorizonLog(None, FolderDisk(folder, ".horizons"), "b1", disk).read(1, 0, 0).digests
 
 
 def listed(entry):

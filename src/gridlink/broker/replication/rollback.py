@@ -1,0 +1,42 @@
+"""What a shard learns from its holders' disks when it comes back without its last writes."""
+
+import logging
+
+from gridlink.broker.state.shard_state import ShardState
+from gridlink.broker.storage.horizon_log import StoredHorizons
+from gridlink.upgrade.digests import Digests
+from gridlink.wire.records import Placement
+
+log = logging.getLogger(__name__)
+
+
+def take_in_horizons(state: ShardState, placement: Placement, *disks: StoredHorizons) -> None:
+    """Record the loss of its puts, and mark the reads that its ranks may have made.
+
+    One whole log of horizons is enough, since no get returns before both disks have answered.
+    """
+    for disk in disks:
+        if disk.horizons:
+            state.horizons.merge(disk.horizons)
+    are_listed = _take_in_digests(state, [disk.digests for disk in disks if disk.digests])
+    had_no_unknown_loss = state.loss_traced
+    state.loss_traced &= are_listed and placement.traced and not state.untraced
+    is_whole = any(disk.whole for disk in disks)
+    if not are_listed:
+        state.note_loss()
+        if placement.traced and not is_whole and state.recovered_in == len(state.rewinds):
+            log.error("%s: no disk says how far its ranks had read", placement.shard)
+            state.horizons.give_up(state.generation)
+    state.knows_horizons = is_whole and had_no_unknown_loss and not state.horizons.are_unknown
+    state.note_gets(state.horizons.last_reads())
+    state.horizons.ahead = {}
+
+
+def _take_in_digests(state: ShardState, found: list[Digests]) -> bool:
+    """Whether an earlier release has listed every lost put. Either of its two logs could lag."""
+    merged = Digests()
+    for each in found:
+        merged.merge(each)
+    state.note_lost(merged.puts)
+    state.note_gets(merged.gets)
+    return sum(each.whole for each in found) == 2
