@@ -92,7 +92,8 @@ def test_an_interrupted_get_is_made_again_whole(story, delivery):
 
 def test_next_time_after_a_power_cut_is_a_read_that_every_part_still_has(story):
     """The reader's shard was saved during a get, and its first part has gone on since."""
-    text = "".join(model(name, puts=True, checkpoint_every=50) for name in PARTS) + model("air")
+    text = "".join(model(name, puts=True, checkpoint_every=50) for name in PARTS)
+    text += model("air", lost_reads="accept")
     text += "[components.air.inputs.all]\nmax_behind = 1\n"
     text += "".join(f'merge.{name} = {{ from = "{name}.out" }}\n' for name in PARTS[:2])
     run = story(text, brokers=4)
