@@ -15,7 +15,7 @@ Slurm nodes, with all settings at their defaults.
 ## Who notices
 
 The supervisor now asks the coordinator which brokers are absent, for how long, and whether a shard needs them. The answer takes no survey.
-`launch/slurm/losses.py` makes every decision from it. Under `--share`, a supervisor acts on it only once a rank has crashed. It then stops
+`launch/slurm/losses.py` made every decision from it, until [the policy took that over](slurm-under-the-policy.md). Under `--share`, a supervisor acts on it only once a rank has crashed. It then stops
 the run, and blames the lost machine. The run's record says that this was a loss, so every command exits with 75.
 
 ## Two voters

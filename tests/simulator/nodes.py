@@ -79,8 +79,8 @@ def job(story, *, spares=1, recover_together=False, memory=None, seed=0, pace=0.
     if recover_together:
         scenario = together.recovering_together(scenario, Random(0))
     world = launching.launched(scenario, seed, spares=spares)
-    specs = scenario.run.components
-    specs["ocean"] = replace(specs["ocean"], checkpoint_every=every)
+    for specs in scenario.run.components, world.referee.specs:
+        specs["ocean"] = replace(specs["ocean"], checkpoint_every=every)
     world.launcher = NodeLauncher(world, memory and Memory(*memory))
 
     def entitled(rank, error, usual=world.entitled):

@@ -75,6 +75,7 @@ def test_a_silence_that_is_shorter_than_that_costs_no_restart(cut):
 
 
 def freeze_the_broker(world):
+    """Only ranks that make a step within the shortest wait show that their machine lives."""
     after(world, OTHER, "put", 1)
     faults.pause(world, world.brokers["b4"], LOST / 2)
 
@@ -91,14 +92,14 @@ def test_a_frozen_machine_is_replaced_though_its_connections_stay_open():
 
 
 def test_ranks_that_go_on_without_their_broker_are_not_replaced():
-    world = job(freeze_the_broker, pace=1)
+    world = job(freeze_the_broker, pace=0.25, steps=60)
     assert (world.launcher.status, restarted(world)) == (0, set())
 
 
 def test_they_would_be_if_only_brokers_were_heard(monkeypatch):
     monkeypatch.setattr(MissingMachines, "_hosts_at_work", lambda *_: set())
     with pytest.raises(Breach, match=r"is (being )?restarted"):
-        job(freeze_the_broker, pace=1)
+        job(freeze_the_broker, pace=0.25, steps=60)
 
 
 @pytest.mark.parametrize(("memory", "status"), [((1, 2), 0), ((2, 3), 75), (None, 75)])
