@@ -63,6 +63,7 @@ Such a component repeats its steps since the checkpoint, on the spare.
   So an attempt also gives a shard only 4 s, and twice as long each time.
 - **A second missing node cost 10 s more.** The first node's loss stopped every task, and the launcher gave the tasks on the second node their time to end.
   Both holders then cost 20.6 s. The record now says which starts are doomed.
+- **One survey passed for proof of idleness.** With a short wait, a machine was given up before a second survey could show its ranks' calls. One seed of four found that.
 - **The wrong node was left.** A launch that fails has no rank to blame. The policy now takes the node from srun's words.
 
 ## A controller that is away

@@ -97,7 +97,8 @@ def test_ranks_that_go_on_without_their_broker_are_not_replaced():
 
 
 def test_they_would_be_if_only_brokers_were_heard(monkeypatch):
-    monkeypatch.setattr(MissingMachines, "_hosts_at_work", lambda *_: set())
+    real = MissingMachines._hosts_at_work
+    monkeypatch.setattr(MissingMachines, "_hosts_at_work", lambda *given: real(*given) & set())
     with pytest.raises(Breach, match=r"is (being )?restarted"):
         job(freeze_the_broker, pace=0.25, steps=60)
 

@@ -28,7 +28,7 @@ class MissingMachines:
         self._returned_at = -inf
         self._absent_since: dict[int, float] = {}
         self._missing_since: dict[str, float] = {}
-        self._positions: dict[tuple[str, str, int, int], object] = {}
+        self._positions: dict[tuple[str, str, int, int], object] | None = None
         """How far each life of a rank had come at the last survey, by its host first."""
         self._work_began: dict[str, tuple[object, float]] = {}
         """By component, where a restart would begin, and since when it has been so."""
@@ -57,6 +57,7 @@ class MissingMachines:
         by_machine = defaultdict(list)
         for broker in absent:
             by_machine[broker.machine].append(broker)
+        is_compared = survey is not None and self._positions is not None
         missing, at_work = {}, self._hosts_at_work(survey, unserved)
         for name in (each for each in names.values() if each in unserved):
             brokers = by_machine[name]
@@ -65,7 +66,7 @@ class MissingMachines:
             since = now if any(each.card.host in at_work for each in brokers) else since
             replay = {each: since - began for each, (_, began) in self._work_began.items()}
             is_dead = name in dead or (bool(brokers) and all(each.is_dead for each in brokers))
-            missing[name] = MissingMachine(now - since, is_dead, replay)
+            missing[name] = MissingMachine(now - since, is_dead, replay, is_compared)
         self._missing_since = {name: now - each.silence for name, each in missing.items()}
         is_unnoticed = any(missing[name].silence < SILENCE for name in dead & served)
         return Losses(missing, sorted(ending - dead), absent, now - self._returned_at, is_unnoticed)
@@ -75,10 +76,10 @@ class MissingMachines:
 
         An open connection would not do. It outlasts a dead machine, and a frozen one keeps it.
         """
-        before = self._positions if unserved else {}
         if not (survey and unserved):
-            self._positions = before
+            self._positions = self._positions if unserved else None
             return set()
+        before = self._positions or {}
         self._positions = {
             (each.host, each.component, each.rank, each.life): (each.outputs, each.inputs)
             for each in survey.status.ranks

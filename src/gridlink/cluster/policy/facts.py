@@ -41,6 +41,8 @@ class MissingMachine:
     is_dead: bool
     replay: Mapping[str, float]
     """By component, the seconds that it had worked since its checkpoint when the silence began."""
+    is_compared: bool
+    """This turn's survey was compared with an earlier one, so its ranks' calls would have shown."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -56,6 +56,8 @@ def _mind_ranks(turn: Turn, name: str, machine: MissingMachine) -> None:
         return
     if not tasks:
         return _name(turn, name, "It ran no ranks")
+    if not (is_given_up or machine.is_compared or all(t.state == "pending" for t in tasks)):
+        return None
     why = _why_fixed(turn, tasks)
     if not (machine.is_dead or all(_can_move(turn, broker) for broker in brokers)):
         why = f"its broker {_MAY_LIVE}"
