@@ -76,6 +76,7 @@ class Rank:
         while True:
             call = Call(kind, name, step, time.time())
             record.append(self._file, call)
+            native_before = self._count_native(kind)
             try:
                 return action(call)
             except gridlink.GridlinkError as error:
@@ -95,8 +96,13 @@ class Rank:
             finally:
                 if kind in ("join", "checkpoint") and not call.error:
                     call.restart = self._link.restart_time // STEP
-                call.ended = time.time()
+                call.ended, call.native = time.time(), self._count_native(kind) > native_before
                 record.append(self._file, call)
+
+    def _count_native(self, kind):
+        if self._component.fortran or kind not in ("put", "get"):
+            return 0
+        return self._link._native_calls[kind == "get"]
 
     def _join(self, call, run, grid):
         """Returns the step at which this life begins each of its inputs and outputs."""

@@ -68,6 +68,8 @@ class Call(Struct, omit_defaults=True):
     timeout: float | None = None
     interrupts: int = 0
     """How often a signal's handler raised inside it, after which it was made again."""
+    native: bool = False
+    """Whether C made this put or get, by a plan. Only ranks in Python say so."""
 
     @property
     def returned(self):

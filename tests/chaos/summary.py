@@ -43,6 +43,8 @@ def _print_counts(history):
     errors = Counter(call.error for call in calls if call.error)
     print(f"\n{len(history.faults)} faults, {history.end} steps, {len(lives)} lives of ranks")
     print(f"{made['put']} puts, {made['get']} gets, {made['checkpoint']} checkpoints")
+    native = Counter(call.call for call in calls if call.returned and call.native)
+    print(f"Of those, {native['put']} puts and {native['get']} gets were native")
     if cut := Counter(call.call for call in calls for _ in range(call.interrupts)):
         print(f"Interrupted, and made again: {cut['put']} puts, {cut['get']} gets")
     print("Errors:", ", ".join(f"{count} {name}" for name, count in errors.items()) or "none")

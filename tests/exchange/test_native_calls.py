@@ -138,6 +138,17 @@ def test_a_get_that_waits_long_is_named_and_then_served(story, delivery):
     until_native(ocean, air)
 
 
+@deliveries
+@pytest.mark.parametrize("timeout", [0, 1], ids=["python", "native"])
+def test_a_get_that_waits_in_vain_does_not_count_as_computing(story, delivery, timeout):
+    _, ocean, air = linked(story, delivery=delivery)
+    t, before = next(until_native(ocean, air)), air.timing
+    with pytest.raises(gridlink.Timeout):
+        air.get("ocean", t, timeout)
+    exchange(ocean, air, t)
+    assert air.timing.inside > before.inside  # Or else it has waited for longer than its calls.
+
+
 def test_each_checkpoint_and_a_close_tell_the_holders_of_the_native_reads_before_them(story):
     run = story(TOGETHER + pair({"checkpoint_every": 10}, {"checkpoint_every": 10}))
     ocean, air = run.link("ocean", broker="b0"), run.link("air", broker="b1")

@@ -41,6 +41,12 @@ class Stopwatch(_calls.Times):
             self.tell_at = now + _TELL_EVERY
             self.tell(self._speed())
 
+    def account_failure(self, began: float, input: AnyInput) -> None:
+        """A get has raised, as when its timeout ran out. Its wait was no computing."""
+        if input not in self._unread:
+            self.ended = self._now()
+            self.in_calls += self.ended - began
+
     def tell(self, speed: float | None) -> None:
         timed, segment = m.Timed(self.timing(), speed), self._session.segment
         if segment is None:

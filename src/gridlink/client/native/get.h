@@ -278,6 +278,7 @@ static PyObject *make_get(Get *get, PyObject *time, PyObject *out, PyObject *kee
 
     const bool is_noted = fetch(get, &read, out, keep) && note(get, &read, deliver);
     if (read.into) store_word(word_at(rank, rank->pinned_word), 0);
+    if (!is_noted) count_time(rank->times, get->began, Py_MAX(now(rank), get->began));
     if (!is_noted || !rank->is_granted) return NULL;
     if (!hand_over(get, &read, deliver) || !rank->is_granted || !MAY_STOP(rank, reading, "alarm")) return NULL;
     if (get->time >= load_word(word_at(rank, get->alarm_word)) && !say(rank, rank->near, get->noted, &get->unreturned) && PyErr_Occurred())

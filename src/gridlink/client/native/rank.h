@@ -107,6 +107,9 @@ static PyObject *end_turn(Rank *rank, PyObject *result) {
     return result || kind ? result : Py_NewRef(Py_None);
 }
 
+/* Time in a call is never the model's computing, even if the call declines. */
+static void count_time(Times *times, double began, double ended) { times->in_calls += ended - began, times->ended = ended; }
+
 /* Counts a call's time, as `Stopwatch.account` does. About once a second, that has more to do. */
 static bool account(Rank *rank, void *plan, double began, PyObject *time) {
     Times *times = rank->times;
@@ -116,7 +119,7 @@ static bool account(Rank *rank, void *plan, double began, PyObject *time) {
         OWNED *seconds = PyFloat_FromDouble(began);
         return seconds && succeeded(CALL_METHOD(plan, account, seconds, time));
     }
-    times->in_calls += ended - began, times->ended = ended;
+    count_time(times, began, ended);
     times->time = reached, times->latest = Py_MAX(times->latest, reached);
     return true;
 }
