@@ -84,3 +84,5 @@ def test_an_edit_of_all_an_inputs_values_needs_no_replay_for_a_reader_with_check
     exchange(ocean, air, 20, 30), put(air, 20, 30)
     cut_power(run, [ocean, air]), run.up(), links(), run.down()
     assert resume(run, text(normalize="cell")).link("air").restart_time == 20
+    ocean, air = links()
+    exchange(ocean, air, 20, 30), put(air, 20, 30)

@@ -342,7 +342,13 @@ class InputWriter:
         )
 
     def _is_exact_repeat(self, frame: Frame) -> bool:
-        """After a power cut, a producer under `keep-first` may have put other values."""
+        """A power cut may have given other values to an archiver that keeps a lost step.
+
+        So may a producer under `keep-first`.
+        """
+        own = self._link.spec
+        if own.lost_reads == "accept" or own.restarts_alone:
+            return False
         producers = (self._link.run.components[p.producer] for p in self._coupling.each_part())
         return frame.repeated and all(each.replay != "keep-first" for each in producers)
 
