@@ -16,7 +16,7 @@ import tempfile
 import pytest
 
 import gridlink
-from tests.harness import Run, wait_until
+from tests.harness import PATIENCE, Run, wait_until
 from tests.support import stored
 from tests.support.mishaps import cut_power
 from tests.support.stories import GRID, NORTH, SOUTH, blames, check, model, put, values
@@ -90,6 +90,27 @@ def test_it_goes_on_with_no_read_skipped_or_repeated_unmarked(story, archive):
     watched = steps(ocean, air, watcher, range(CHECKPOINT, END, 10))
     assert [t for t, _ in watched] == [*range(first, END, 10)]
     assert all(is_marked for t, is_marked in watched if t < STOP)
+
+
+def test_a_lost_step_is_still_compared_once_its_digest_files_are_gone(story):
+    stored.unpack(POWER_CUT, (run := story(TEXT, up=False)).dir)
+    assert list(run.dir.rglob("*.digests"))
+    ocean, air, watcher = join(run.up())
+    wait_until(lambda: not list(run.dir.rglob("*.digests")))
+    cut_power(run, (*ocean, air, watcher))
+    ocean, air, watcher = join(run.up())
+    with blames(gridlink.ReplayMismatch, "ocean", 0, CHECKPOINT):
+        ocean[0].put("out", CHECKPOINT, {"x": -values(CHECKPOINT, SOUTH)})
+    assert steps(*join(run), range(CHECKPOINT, END, 10))[-1] == (END - 10, False)
+
+
+def test_a_reader_without_checkpoints_is_refused_if_a_digest_file_may_have_lagged(story):
+    stored.unpack(POWER_CUT, (run := story(TEXT, up=False)).dir)
+    for file in {file.name.split(".")[0]: file for file in run.dir.rglob("*.digests")}.values():
+        file.unlink()
+    *_, watcher = join(run.up())
+    with pytest.raises(gridlink.DataLost, match="watcher rank 0 may have read them"):
+        watcher.get("ocean", watcher.next_time("ocean"), timeout=PATIENCE)
 
 
 if __name__ == "__main__":
