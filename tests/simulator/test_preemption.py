@@ -157,7 +157,7 @@ def in_a_read(meanwhile, delivery="bundled", time=3, news_is_late=True):
         air.resume()
         return air
 
-    scenario = one_way(air={"delivery": delivery}, steps=6)
+    scenario = one_way(air={"delivery": delivery}, steps=max(6, time + 2))
     if meanwhile is its_neighbour_goes_back:
         air = {"delivery": delivery, "ranks": 2, "checkpoint_every": 8}
         scenario = one_way(air=air, steps=6, as_if_large=True)
@@ -194,7 +194,8 @@ def test_a_rank_stops_anywhere_in_reading_the_board_and(meanwhile, time):
 
 @pytest.mark.parametrize("meanwhile", [a_successor_joins, its_machine_dies])
 def test_a_rank_stops_anywhere_in_reading_its_packets_and(meanwhile, time):
-    places = in_a_read(meanwhile, "direct", time)
+    """The first reads were put before their lane was open. Three later, a read has the same way."""
+    places = in_a_read(meanwhile, "direct", time + 3)
     assert "swap" in places and ("NativeSystem" in places) == (Input.is_usual is not False)
 
 
