@@ -30,3 +30,9 @@ These ran with fresh seeds, on six loaded cores, before those five were mended. 
 
 They held again afterwards: `tests.chaos --land` (74201, 30 faults), `supervised --shares 4` (74202, 16 faults), `rewinds` (74203, 5 rewinds),
 `combinations --uneven --archive` (74200 to 74207), and 888 seeds of the simulator from 7420000. `vouch.m` also holds with three steps, in up to 73 million states.
+
+## The referee noted a join's vouch too late
+
+The dense seed 7310159 failed as "mixed". In its trace, a new life had sent a join with a restart time of 2, which vouches for its piece at 1 by the protocol's rule.
+The read was served before that join returned, and the referee noted the restart time only then. One reader found that, and another made the change:
+the referee now notes it as the join is sent. The mutations that serve a withheld put are still caught.

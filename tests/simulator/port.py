@@ -32,9 +32,9 @@ class Channel(NativeEnd):
 
     must_answer = False
 
-    def __init__(self, end, window):
+    def __init__(self, end, window, on_send):
         super().__init__()
-        self.end, self._window = end, window
+        self.end, self._window, self._on_send = end, window, on_send
         self.sock = self
         self.unsent = []
 
@@ -49,6 +49,7 @@ class Channel(NativeEnd):
         return self.end.machine, 0
 
     def queue(self, message, body=None):
+        self._on_send(message)
         self.unsent.append((copy(message), body))
 
     def flush(self):
@@ -81,9 +82,9 @@ class Channel(NativeEnd):
 class Port:
     at_file_limit = False
 
-    def __init__(self, network, window):
+    def __init__(self, network, window, on_send=lambda message: None):
         """`window` is how many unread messages a connection takes before it pushes back."""
-        self._network, self._window = network, window
+        self._network, self._window, self._on_send = network, window, on_send
         self._process = getcurrent().process
         self.now = self._process.now
         self.backlogs = set()
@@ -179,7 +180,7 @@ class Port:
         ]
 
     def _add(self, handler, end, segment):
-        channel = Channel(end, self._window)
+        channel = Channel(end, self._window, self._on_send)
         line = self._lines[channel] = Connection(self, channel, handler)
         line.segment = segment
         end.arrived, end.drained = self._wake, lambda: channel.unsent and self._wake()

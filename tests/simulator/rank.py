@@ -7,6 +7,7 @@ import numpy as np
 from gridlink import errors
 from gridlink.client.join import enter
 from gridlink.client.net.discovery import RunLocator
+from gridlink.wire import messages as m
 from gridlink.wire.segment import _VALUE
 from tests.simulator.clock import Breach, Process, Thread, sleep
 from tests.simulator.port import Port
@@ -52,7 +53,7 @@ class Rank(Process):
 
     def _join(self):
         world, (name, number) = self._world, self.key
-        port = Port(world.network, world.scenario.window)
+        port = Port(world.network, world.scenario.window, self._sends)
         directory = RunLocator(world.folder, world.folder.manifest(), self._home)
         geometry, before = world.scenario.geometry, self._referee.checkpoints[name]
         grid, mine = geometry.grid(name), geometry.cells(name, self._spec.ranks, number)
@@ -63,6 +64,11 @@ class Rank(Process):
         self._referee.attempts.passes(self, link.restart_time)
         self._world.happened(self, "join", 0)
         return link
+
+    def _sends(self, message):
+        """A join vouches for the puts before its restart time, and may do so before it returns."""
+        if isinstance(message, m.Join):
+            self._referee.attempts.passes(self, message.restart_time)
 
     def _first_put(self):
         """Like `_first_get`, it is any that the interface allows."""

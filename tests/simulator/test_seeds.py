@@ -39,7 +39,7 @@ def test_models_that_do_rarer_things_break_no_promise(first):
             raise
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 7310159])
 def test_dense_schedules_break_no_promise(seed):
     """See one with: python -m tests.simulator --first SEED --trace --varied --dense"""
     variety.simulate(seed, dense=True)
