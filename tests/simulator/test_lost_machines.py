@@ -110,26 +110,6 @@ def test_a_run_whose_producer_cannot_replay_is_not_rolled_back():
     World(scenario, 0).play(script)
 
 
-def test_a_spare_gets_only_the_holder_that_it_has_seen_dead(monkeypatch):
-    def story(world):
-        air, (dead, frozen) = off_the_seeds(world)
-        faults.pause(world, world.brokers[frozen], 20)
-        world.brokers[dead].kill()
-        offer = partial(
-            admin.standby, world.folder, timeout=5, dead=[world.brokers[dead].card.life]
-        )
-        expect(lambda: offer(1))
-        assert offer(1).broker == dead
-        world.start_broker(dead)
-        assert not until(lambda: offer(2), 5, 0.1)
-        [absence] = admin.losses(world.folder, 5).absent
-        assert absence.card.name == frozen and absence.needed and 5 < absence.seconds < 20
-        air.resume()
-
-    monkeypatch.setattr(broker, "BrokerInfo", partial(BrokerInfo, share="0/1"))
-    assert not play(one_way(air={"delivery": "bundled"}, brokers=7), story).beyond
-
-
 def test_a_new_coordinator_does_not_begin_the_wait_for_silent_holders_anew(monkeypatch):
     def story(world):
         air, holders = off_the_seeds(world)

@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from gridlink.client import admin
 from gridlink.cluster.missing_machines import MissingMachines
 from gridlink.cluster.policy import machines
 from gridlink.wire.job import Exit
@@ -183,6 +184,27 @@ def test_a_silent_holders_disk_is_given_away_only_with_a_rewind_or_every_put(
     assert world.launcher.status == status
     assert len(world.records("run").run.rewinds) == rewinds
     assert not status or "may only be cut off" in world.launcher.outcome.reason
+
+
+def test_of_two_absent_holders_only_the_one_that_is_known_to_be_dead_is_replaced():
+    """The frozen one has the only copy, in its memory. It wakes, and no step is lost."""
+
+    def story(world):
+        air = worked_for(world, 1)
+        dead, frozen = pair = holders(world)
+        old = [world.brokers[f"b{machine[1:]}"] for machine in pair]
+        faults.pause(world, old[1], 0.8 * LOST)
+        lose(world, dead, is_dead=True)
+        expect(lambda: world.brokers[old[0].name] is not old[0], LOST / 2)
+        sleep(6)
+        [absence] = admin.losses(world.folder, 5).absent
+        assert absence.card.machine == frozen and absence.needed and 5 < absence.seconds < LOST
+        air.resume()
+        expect(lambda: world.launcher.status is not None, 4 * LOST)
+        assert world.brokers[old[1].name] is old[1]
+
+    world = job(story, spares=3)
+    assert (world.launcher.status, restarted(world), world.beyond) == (0, {"ocean"}, False)
 
 
 def test_a_machine_whose_broker_has_moved_is_a_spare_once_it_starts_another():
