@@ -58,6 +58,20 @@ an hour at the month's end worked in 0.7.0, and would now be killed twice and bl
 The first build looked at a component's own limit only while some call waited for it. A reader that hung at its last step then held the job for ever.
 A job with such a limit now takes a survey four times within it.
 
+## One record for each share
+
+Under `--share` a job may have a thousand launchers. With one record for all, each of their reports would cost a turn over every task, and each start a write of the whole
+record. So each share has its own record, and a turn looks only at that share's tasks. Shares meet in two facts that every broker already follows:
+
+- **A component's count of restarts.** A share that restarts a component raises it, which also ends every life. The other shares hear of it from their own brokers, report at once, and
+  `follow_restarts` stops their ranks.
+- **The run's fence.** Each share follows a rewind or a power cut by itself.
+
+A share with no news reports ten times in `lost`. With that, the supervisor's own rules had no user left: 520 lines of `supervisor.py`, `restart_policy.py`, and the request `JudgeExits` are gone.
+
+Not moved: which machine a spare replaces (`vacancies.py`), how the shares agree that the run is over, and `quorum_watch.py`. A spare has no broker until it is chosen, and a job without a quorum has no
+coordinator to decide anything. So under `--share` a silent machine is still replaced after a few seconds, whatever the restart costs, and no rank moves from a sick or slow machine.
+
 ## Stragglers
 
 One slow rank made every step 20 times slower, while `status` said that nobody was held up. Each rank is now compared with its own past, in windows of a sixth of `lost`.

@@ -83,9 +83,7 @@ def test_a_stop_while_an_exit_is_judged_lets_a_closed_rank_finish(start_run, mon
 @pytest.mark.parametrize("finished", [True, False])
 def test_a_machine_that_comes_back_to_a_finished_job_has_not_failed(start_run, finished):
     class Late(LocalLauncher):
-        follows_policy = False  # as a machine with a share
-
-        def announce_relaunch(self, *_):
+        def check_past(self, _):
             local.down(self.folder)
             raise RunStopped("the run was stopped.")
 
@@ -100,13 +98,8 @@ def test_a_machine_that_comes_back_to_a_finished_job_has_not_failed(start_run, f
 @pytest.mark.parametrize("has_ranks", [True, False])
 def test_such_a_machine_does_not_take_a_job_of_a_chain_for_the_last(start_run, has_ranks):
     class Late(LocalLauncher):
-        follows_policy = False  # as a machine with a share
-
         def tasks(self):
             return super().tasks() if has_ranks else []
-
-        def announce_relaunch(self, *_):
-            return []
 
         def start(self):
             super().start()

@@ -121,7 +121,7 @@ def test_a_coordinator_whose_records_stall_is_waited_for(start_run, quorum):
     run = start_run(pair({"command": "true"}), up=False)
     launcher = LocalLauncher(run.spec, run.folder)
     launcher.losses = lambda _: Mock(quorum=quorum)
-    asker = supervisor._Supervisor(launcher, None, 0, None)
+    asker = supervisor.Follower(launcher, None, 0, None)
     asker._patience = 0
     question = Mock(side_effect=[Timeout("No answer."), Timeout("No answer."), "heard"])
     if quorum:

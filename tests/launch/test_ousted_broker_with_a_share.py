@@ -30,7 +30,7 @@ if "3/4" in sys.orig_argv:
 
 @pytest.mark.parametrize(
     ("fate", "late"),
-    [("replaced", ""), *(("given up", word) for word in ("", "announce_exits", "_tell_finished"))],
+    [("replaced", ""), *(("given up", word) for word in ("", "look_for_losses", "_tell_finished"))],
 )
 def test_its_ranks_go_on_unless_another_machine_has_their_share(start_run, tmp_path, fate, late):
     etcd_or_skip()

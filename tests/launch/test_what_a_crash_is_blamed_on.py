@@ -7,9 +7,10 @@ import pytest
 
 import gridlink
 from gridlink.client.calls.exit_cause import exit_cause
+from gridlink.cluster.policy.diagnosis import diagnose
 from gridlink.cluster.policy.false_ends import FalseEnds
 from gridlink.config.runfile import load
-from gridlink.launch.crash_report import Crash, diagnosed
+from gridlink.launch.crash_report import Crash, exit_of
 from gridlink.launch.tasks import tasks_of
 from gridlink.wire.status import RankStatus, Status
 from tests.harness import gridlink_command
@@ -41,7 +42,8 @@ def test_a_rank_tells_of_a_mismatch_that_it_has_wrapped(kind):
 def test_a_mismatch_is_found_in_a_chained_traceback(spec):
     (task,) = tasks_of("ocean", spec.components["ocean"])
     output = "".join(traceback.format_exception(wrapped(RuntimeError)))
-    assert diagnosed(Crash(task, 1, output, Path()), output, None).error == "ReplayMismatch"
+    errors = exit_of(Crash(task, 1, output, Path()), output).errors
+    assert diagnose(task.key, errors, None).error == "ReplayMismatch"
 
 
 def test_a_life_that_closes_after_it_was_replaced_has_misled_nobody(spec):

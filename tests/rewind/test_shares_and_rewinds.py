@@ -4,7 +4,7 @@ import pytest
 
 from gridlink import RunStopped
 from gridlink.client import admin
-from gridlink.launch.launcher import LocalLauncher
+from gridlink.wire import messages as m
 from gridlink.wire.folder import RunFolder
 from tests.harness import PATIENCE, results, wait_until
 from tests.support.etcd.seeds import etcd_or_skip
@@ -22,15 +22,15 @@ TOGETHER = 'timeouts.lost = "10s"\nstorage.recover = "together"\n' + pair(
 
 def test_an_exit_from_before_a_rewind_is_not_booked_to_the_new_history(start_run):
     run = start_run(TOGETHER)
-    launcher = LocalLauncher(run.spec, run.folder)
-    launcher.announce_relaunch(tasks := launcher.tasks(), PATIENCE, job=True)
+    ranks = {name: [*range(spec.ranks)] for name, spec in run.spec.components.items()}
+    admin.tell(run.folder, m.Relaunch(1, ranks, 7, 1, [*ranks]), PATIENCE)
     for name in run.spec.components:
         run.join(name, grid=GRID).close()
     admin.rewind(run.folder, None)
     with pytest.raises(RunStopped, match="rewound"):
-        launcher.announce_exits(tasks, PATIENCE)
-    launcher.announce_relaunch(tasks, PATIENCE, job=True)
-    launcher.announce_exits(tasks, PATIENCE)
+        admin.tell(run.folder, m.Exited(1, ranks, 7, 2), PATIENCE)
+    admin.tell(run.folder, m.Relaunch(1, ranks, 7, 3, [*ranks]), PATIENCE)
+    admin.tell(run.folder, m.Exited(1, ranks, 7, 4), PATIENCE)
 
 
 @pytest.mark.parametrize("fate", ["lost", "drained"])

@@ -178,13 +178,6 @@ def supervise(
     return orders
 
 
-def judge_exits(
-    folder: RunFolder, request: m.JudgeExits, timeout: float, via: BrokerInfo | None
-) -> m.ExitVerdict:
-    verdict: m.ExitVerdict = _ask(folder, request, timeout, via)
-    return verdict
-
-
 def roll_back(folder: RunFolder, generation: int, timeout: float) -> None:
     _ask(folder, m.RollBack(1, generation), timeout)
 

@@ -1,11 +1,13 @@
 """Whether a launched rank has finished or is missing, which its task's status cannot say.
 
-A pipe hides a crash behind the status 0, and a launcher may outlive its ranks. So a supervisor
+A pipe hides a crash behind the status 0, and a launcher may outlive its ranks. So the policy
 asks here, and the answer rests on what the ranks' own brokers have seen.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple
 
 from gridlink.cluster.diagnosis.collector import WaitCollector
 from gridlink.cluster.metadata import ClusterMetadata
@@ -23,18 +25,29 @@ _Times = dict[tuple[str, str], int]
 """By component and output."""
 
 
+class Exits(NamedTuple):
+    """The tasks of these ranks have given the status 0."""
+
+    ranks: dict[str, list[int]]
+    must_close: list[str]
+    """The components whose programs cannot end well without a close."""
+
+
+@dataclass
+class Verdict:
+    missing: dict[str, dict[int, str]] = field(default_factory=dict)
+    """By component and rank, why it has not finished."""
+    sure: bool = True
+    """False if a later survey may show more."""
+    reading: set[str] = field(default_factory=set)
+    """The components of which one of these ranks has reads or a checkpoint left in this job."""
+
+
 class Outcomes:
     def __init__(
         self, view: ClusterMetadata, registry: RankRegistry, collector: WaitCollector
     ) -> None:
         self._view, self._registry, self._collector = view, registry, collector
-
-    def judge(self, request: m.JudgeExits, send: Callable[[m.Reply], None]) -> None:
-        for component, lives in request.meant.items():
-            self._registry.note_meant_closes(component, lives)
-        if not request.ranks:
-            return send(m.ExitVerdict(request.ticket, {}))
-        self._collector.inquire(lambda status: send(self.verdict(request, status)))
 
     def review(self) -> None:
         """A process that lives on has meant its close, unless a sibling's crash is the cause."""
@@ -47,8 +60,8 @@ class Outcomes:
         if not (run.stopping or run.waking or any(r.state in ("lost", "absent") for r in own)):
             self._registry.confirm_closes(component, ranks)
 
-    def verdict(self, request: m.JudgeExits, status: Status) -> m.ExitVerdict:
-        view, verdict = self._view, m.ExitVerdict(request.ticket, {})
+    def verdict(self, request: Exits, status: Status) -> Verdict:
+        view, verdict = self._view, Verdict()
         named = {name: set(ranks) for name, ranks in request.ranks.items()}
         run = ending_at(view.spec, view.run.job.end if view.run.job else 0)
         wired = couplings(run.components).values()

@@ -1,8 +1,8 @@
 """Runs the policy: gathers its facts, commits its record, and only then gives a launcher orders."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 from functools import partial
-from math import inf
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -19,13 +19,22 @@ from gridlink.cluster.outcomes import Outcomes
 from gridlink.cluster.pace import Pace
 from gridlink.cluster.policy import table
 from gridlink.cluster.policy.exits import LEAST_PATIENCE
-from gridlink.cluster.policy.facts import Facts, Survey
+from gridlink.cluster.policy.facts import Facts, Rank, Survey
 from gridlink.cluster.policy.turn import Act, Replace
 from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
-from gridlink.wire.job import FAILED, JobRecord, Orders, Outcome, Process, Report, TaskKey
-from gridlink.wire.records import STOPPED
+from gridlink.wire.job import (
+    FAILED,
+    JobRecord,
+    Orders,
+    Outcome,
+    Process,
+    Report,
+    TaskKey,
+    TaskRecord,
+)
+from gridlink.wire.records import REWINDS, STOPPED
 from gridlink.wire.status import Status
 
 _KEY = "job"
@@ -33,6 +42,17 @@ _STALL_TICKS = 10
 """A commit that takes longer stops the policy's clock."""
 
 Send = Callable[[m.Reply], None]
+
+
+@dataclass
+class _Launcher:
+    """One launcher's record, and what need not outlast this coordinator."""
+
+    record: JobRecord
+    heard: int
+    heard_at: float
+    exits: dict[TaskKey, tuple[Process, float]] = field(default_factory=dict)
+    """Each as it was last reported, and since when it has been so."""
 
 
 class JobSupervision:
@@ -49,13 +69,10 @@ class JobSupervision:
     ) -> None:
         self._view, self._records, self._brokers, self._registry = view, records, brokers, registry
         self._collector, self._outcomes, self._generations = collector, outcomes, generations
-        self._record: JobRecord | None = records.load(_KEY, JobRecord).get("")
-        self._now = self._record.now if self._record else 0.0
-        self._heard = self._record.heard if self._record else 0
-        self._heard_at = self._now if self._record else -inf
-        self._surveyed_at = self._now
-        self._exits: dict[TaskKey, tuple[Process, float]] = {}
-        """Each as it was last reported, and since when it has been so."""
+        loaded: list[JobRecord] = [*records.load(_KEY, JobRecord).values()]
+        self._now = self._surveyed_at = max((record.now for record in loaded), default=0.0)
+        self._launchers = {r.terms.share: _Launcher(r, r.heard, self._now) for r in loaded}
+        """By share. A launcher that has all the tasks has none."""
         self._commit: tuple[float | None, int] = None, 0
         """When the batch that is being committed left, and the ticks that it has taken."""
         self._hangs, self._machines = Hangs(view, registry), machines
@@ -71,16 +88,22 @@ class JobSupervision:
 
     def begins_job(self, request: m.Supervise) -> bool:
         """Records that lack what the launcher has been told are as good as none."""
-        record = self._record
-        return not record or record.id != request.report.job or record.version < request.version
+        known = self._launchers.get(request.report.terms.share)
+        return (
+            not known
+            or known.record.id != request.report.job
+            or known.record.version < request.version
+        )
 
     def hear(self, request: m.Supervise, send: Send) -> None:
         if not self._fits(request.report):
             return send(refusal(request, "This launcher's tasks are not those of the run."))
-        if self.begins_job(request) or not self._needs_survey(request):
+        if self.begins_job(request):
             return self._take_turn(request, send, None)
-        assert self._record
-        stops, self._surveyed_at = self._record.stops, self._now
+        record = self._launchers[request.report.terms.share].record
+        if not self._needs_survey(record, request):
+            return self._take_turn(request, send, None)
+        stops, self._surveyed_at = record.stops, self._now
 
         def surveyed(status: Status) -> None:
             missing, hung = self._registry.missing(), self._hangs.found
@@ -100,54 +123,48 @@ class JobSupervision:
             for (name, rank), homes in report.homes
         )
 
-    def _needs_survey(self, request: m.Supervise) -> bool:
+    def _needs_survey(self, record: JobRecord, request: m.Supervise) -> bool:
         """A launcher that has missed some orders gets them first: a survey may outlast its wait."""
-        assert self._record
-        if request.version < self._record.version:
+        if request.version < record.version:
             return False
         if any(each.exit for each in request.report.processes):
             return True
-        restarts = not self._record.is_starting_over and self._has_pending()
-        has_trouble = bool(self._registry.missing() or self._hangs.found)
-        has_trouble |= self._machines.needs_survey(self._record)
+        restarts = not record.is_starting_over and _has_pending(record)
+        troubled, tasks = [*self._registry.missing(), *self._hangs.found], _by_key([record])
+        has_trouble = any(_task_of(tasks, rank) for rank in troubled)
+        has_trouble |= self._machines.needs_survey(record)
         is_due = self._hangs.is_look_due(self._now)
         if len(request.report.machines) > 1:  # Only surveys show a rank's pace.
             is_due |= self._now >= self._surveyed_at + self._collector.stragglers.window / 2
         return restarts or has_trouble or is_due
 
-    def _has_pending(self) -> bool:
-        assert self._record
-        return any(task.state == "pending" for task in self._record.tasks)
-
     def _mind_roots(self, roots: list[Root], findings: Findings) -> None:
         """Without a launcher, nobody would restart a rank, so its partners get their error."""
-        record, run, self._surveyed_at = self._record, self._view.run, self._now
-        is_heard = self._now - self._heard_at < max(self._view.spec.lost, LEAST_PATIENCE)
-        if record and record.fence == run.fence and is_heard:
-            tasks = {task.key: task for task in record.tasks}
-            self._hangs.mind(
-                roots, findings, lambda key: tasks.get(key) or tasks.get((key[0], None)), self._now
-            )
-        else:
-            self._hangs.found = {}
+        since = self._now - max(self._view.spec.lost, LEAST_PATIENCE)
+        heard = (each.record for each in self._launchers.values() if each.heard_at > since)
+        tasks = _by_key(record for record in heard if record.fence == self._view.run.fence)
+        self._hangs.mind(roots, findings, partial(_task_of, tasks), self._now)
+        self._surveyed_at = self._now
 
     def _take_turn(self, request: m.Supervise, send: Send, survey: Survey | None) -> None:
         run, report, before = self._view.run, request.report, b""
-        if run.stopping or self._has_outlived_its_run(request):
+        share = report.terms.share
+        known = self._launchers.get(share)
+        if run.stopping or (known and self._has_outlived_its_run(known.record, report)):
             return self._records.after(partial(send, m.Failed(request.ticket, STOPPED)))
         if run.waking:  # It has begun to since the request came, and the launcher will ask again.
             return None
-        if self.begins_job(request):
-            self._record, self._heard, self._exits = table.first_record(report), 0, {}
-            self._record.version, self._record.said_count = request.version, request.said_count
+        if share and known and request.version and known.record.id != report.job:
+            return send(refusal(request, f"Another machine has taken over --share {share}."))
+        if known and not self.begins_job(request):
+            before = msgpack.encode(known.record)
         else:
-            before = msgpack.encode(self._record)
-        record = self._record
-        assert record
-        if request.number < self._heard:
+            known = self._launchers[share] = _Launcher(table.first_record(report), 0, self._now)
+            known.record.version, known.record.said_count = request.version, request.said_count
+        if request.number < known.heard:
             return None
-        self._heard, self._heard_at = request.number, self._now
-        facts = self._facts(record, report, survey)
+        record, known.heard, known.heard_at = known.record, request.number, self._now
+        facts = self._facts(known, report, survey)
         for task in record.tasks:  # A close may be a model's answer to its machine's shutdown.
             if task.component in report.closes and not facts.is_in_doubt(task):
                 self._registry.note_meant_closes(task.component, report.closes[task.component])
@@ -155,23 +172,21 @@ class JobSupervision:
             if isinstance(reply := self._carry_out(act), m.Failed):
                 record.outcome = record.outcome or Outcome(FAILED, error=reply.failure)
         if msgpack.encode(record) != before:
-            record.version, record.heard, record.now = record.version + 1, self._heard, self._now
-            self._records.write(_KEY, record)
+            record.version, record.heard, record.now = record.version + 1, known.heard, self._now
+            self._records.write(f"{_KEY}/{share}", record)
         orders = self._orders(record, facts, request.said_count)
         orders.is_settled &= not self._machines.needs_survey(record)
         self._records.after(partial(send, m.SuperviseReply(request.ticket, orders)))
 
-    def _has_outlived_its_run(self, request: m.Supervise) -> bool:
+    def _has_outlived_its_run(self, record: JobRecord, report: Report) -> bool:
         """Whether the run was stopped and started again since the launcher's job began."""
-        run, record = self._view.run, self._record
-        if record is None or record.id != request.report.job:
-            return False
-        return record.fence < run.fence and run.fenced_by == "down"
+        run = self._view.run
+        return record.id == report.job and record.fence < run.fence and run.fenced_by == "down"
 
-    def _facts(self, record: JobRecord, report: Report, survey: Survey | None) -> Facts:
+    def _facts(self, launcher: _Launcher, report: Report, survey: Survey | None) -> Facts:
         exits = {each.task: each for each in report.processes if each.exit}
-        known = {key: at for key, (each, at) in self._exits.items() if exits.get(key) == each}
-        self._exits = {key: (each, known.get(key, self._now)) for key, each in exits.items()}
+        known = {key: at for key, (each, at) in launcher.exits.items() if exits.get(key) == each}
+        launcher.exits = {key: (each, known.get(key, self._now)) for key, each in exits.items()}
         return Facts(
             now=self._now,
             view=self._view,
@@ -181,7 +196,7 @@ class JobSupervision:
             survey=survey,
             spared=self._registry.spared,
             is_replayable=self._generations.is_replayable(),
-            losses=self._machines.look(report, record, survey, self._now),
+            losses=self._machines.look(report, launcher.record, survey, self._now),
             stragglers={
                 key: each
                 for key, each in self._collector.stragglers.found.items()
@@ -217,6 +232,7 @@ class JobSupervision:
         absent = {broker.card.life for broker in losses.absent}
         return Orders(
             version=record.version,
+            restarts=record.restarts | {REWINDS: record.history},
             tasks=[replace(task) for task in record.tasks],
             heirs=dict(record.heirs),
             broker_moves=[move for move in record.broker_moves.values() if move.life in absent],
@@ -228,8 +244,20 @@ class JobSupervision:
             rewind_from=None if lingers or losses.holds_up_a_shard else record.rewind_from,
             said=record.said[len(record.said) - unsaid :],
             said_count=record.said_count,
-            is_settled=not (self._has_pending() or any(map(facts.exit, record.tasks))),
+            is_settled=not (_has_pending(record) or any(map(facts.exit, record.tasks))),
             is_done=table.is_done(record, facts),
             outcome=record.outcome,
             reached=reached(self._view, self._brokers),
         )
+
+
+def _has_pending(record: JobRecord) -> bool:
+    return any(task.state == "pending" for task in record.tasks)
+
+
+def _by_key(records: Iterable[JobRecord]) -> dict[TaskKey, TaskRecord]:
+    return {task.key: task for record in records for task in record.tasks}
+
+
+def _task_of(tasks: dict[TaskKey, TaskRecord], rank: Rank) -> TaskRecord | None:
+    return tasks.get(rank) or tasks.get((rank[0], None))

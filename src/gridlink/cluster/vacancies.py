@@ -50,7 +50,7 @@ class Vacancies:
         view, brokers = self._view, self._brokers
         live = [brokers.known[broker.holder.name] for broker in brokers.live()]
         losses.working = view.run.waking or any(is_unfinished(view, each) for each in live)
-        losses.missing, losses.unstarted = self._registry.missing(), self._unstarted()
+        losses.unstarted = self._unstarted()
         losses.reached = reached(view, brokers)
         return losses
 

@@ -2,15 +2,12 @@
 
 import re
 import signal
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
-from gridlink.cluster.policy.diagnosis import diagnose
 from gridlink.errors import GridlinkError
 from gridlink.launch.tasks import Task
 from gridlink.wire.job import Exit
-from gridlink.wire.status import Status
 
 _SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
 _OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)\))?")
@@ -55,14 +52,8 @@ class Crash:
     words: str
     """The end of its output."""
     log: Path
-    error: str = ""
-    """The name of the error that it died of, if no restart can cure that. See `diagnosed`."""
-    doubtful: bool = False
-    """Whether only its output tells of that error, and its ranks have made later calls."""
     verdict: str = ""
     """Why the coordinator takes it for a crash, if its status does not show one."""
-    place: str = ""
-    """Where the first of its ranks to fail had come to, if the run can say."""
     remedy: str = ""
     """What to change, if the way in which it ended was meant."""
 
@@ -131,20 +122,6 @@ def _own_errors(crash: Crash, output: str) -> list[tuple[str, int | None]]:
         output = _CHAINED.sub("", output).rpartition(_TRACEBACK)[2]
     found = _OWN.findall(_SECONDARY.sub("", output))
     return [(name, int(time) if time else None) for name, time in found]
-
-
-def diagnosed(crash: Crash, output: str, status: Status | None) -> Crash:
-    found = diagnose(crash.task.key, _own_errors(crash, output), status)
-    return replace(crash, error=found.error, doubtful=found.doubtful, place=found.place)
-
-
-def root_cause(fatal: Crash, crashes: Sequence[Crash]) -> Crash:
-    """`fatal`, or the latest crash of the component that it complains of."""
-    for crash in reversed(crashes):
-        named = re.search(rf"(?<![\w-]){crash.task.component}(?![\w-])", fatal.complaint)
-        if named and not crash.complaint:
-            return crash
-    return fatal
 
 
 def failure(crash: Crash, reason: str) -> RunFailed:

@@ -9,7 +9,6 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from functools import cached_property
-from itertools import count
 from queue import SimpleQueue
 
 import psutil
@@ -43,8 +42,7 @@ class Launcher(ABC):
     """Whether it has all of the run's tasks, and not one machine's share."""
     needs_commands = True
     """Without any, `gridlink up` would do as well."""
-    follows_policy = False
-    """Whether the coordinator decides when its tasks start, by `cluster.policy`."""
+    share = ""
     heir = False
     """Whether it takes over from a launcher that was lost, in the middle of a job."""
 
@@ -55,7 +53,7 @@ class Launcher(ABC):
         self.reached: int | None = None
         """As in `Losses`, once a coordinator has told."""
         self.must_close: list[str] = []
-        """As in `JudgeExits`: the OASIS models. The end of an input is a crash to them."""
+        """As in `JobTerms`: the OASIS models. The end of an input is a crash to them."""
         self.their_end = 0
         """Their $RUNTIME."""
         self.on_finish: Callable[[], None] = lambda: None
@@ -63,7 +61,9 @@ class Launcher(ABC):
         folder.outwait_outages()
         self.news: SimpleQueue[None] = SimpleQueue()
         """Any thread or signal handler may wake the supervisor by this."""
-        self.id, self._numbers = 1 + secrets.randbits(62), count(1)
+        self.id = 1 + secrets.randbits(62)
+        self.heard_restarts: dict[str, int] = {}
+        """As `Report.restarts`."""
 
     def tasks(self) -> list[Task]:
         components = self.run.components.items()
@@ -119,40 +119,18 @@ class Launcher(ABC):
                 crash, "Its command starts its own ranks, and needs `starts_ranks = true`."
             )
 
-    def announce_restart(  # noqa: B027
-        self, component: str, whole: bool = False, along: Collection[str] = ()
-    ) -> None:
-        """Tasks of the component are about to start again, which other launchers may need to
-        know. With `whole`, all of its tasks are. So are all those of `along`."""
+    def check_past(self, timeout: float) -> None:  # noqa: B027
+        """Raise if the run's past bars this job. It comes before the first task starts."""
 
-    def announce_relaunch(
-        self, tasks: Collection[Task], timeout: float, job: bool = False, sound: Iterable[Task] = ()
-    ) -> list[Task]:
-        """These are about to be ended or started, so the closes of their present lives are void.
-
-        With `job`, all components are. `sound` are those that run or have ended well. Gives the
-        tasks that are spared, since their ranks have left the run. Raises if no coordinator hears.
-        """
-        launched = [name for name, spec in self.run.components.items() if job and spec.command]
+    def announce_parting(self, tasks: Collection[Task], timeout: float) -> None:
+        """These are about to be ended for good, so the closes of their present lives are void."""
         whole = [task.component for task in tasks if task.rank is None]
-        number = next(self._numbers)
-        word = m.Relaunch(1, self.ranks(tasks), self.id, number, launched, self.ranks(sound), whole)
-        spared = admin.tell(self.folder, word, timeout, self._via).ranks
-        return [task for task in tasks if (task.rank or 0) in spared.get(task.component, ())]
-
-    def announce_exits(self, tasks: Iterable[Task], timeout: float) -> None:
-        """These have ended well. Raises `RunStopped` if the run was stopped first."""
-        word = m.Exited(1, self.ranks(tasks), self.id, next(self._numbers))
+        word = m.Relaunch(1, self.ranks(tasks), self.id, 1, [], {}, whole)
         admin.tell(self.folder, word, timeout, self._via)
 
-    def judge_exits(self, tasks: Iterable[Task], timeout: float) -> m.ExitVerdict:
-        request = m.JudgeExits(1, self.ranks(tasks), self.must_close)
-        return admin.judge_exits(self.folder, request, timeout, self._via)
-
-    def announce_closes(self, component: str, lives: dict[int, int], timeout: float) -> None:
-        """By rank, these lives have exited with 0, though their task runs on."""
-        request = m.JudgeExits(1, {}, meant={component: lives})
-        admin.judge_exits(self.folder, request, timeout, self._via)
+    def rewind(self) -> int:
+        """Go back to the latest cut, unless another launcher just has. Gives the cut."""
+        return admin.rewind(self.folder, None)[0]
 
     def losses(self, timeout: float) -> m.Losses:
         losses = admin.losses(self.folder, timeout, self._via)
@@ -170,10 +148,6 @@ class Launcher(ABC):
     def _via(self) -> BrokerInfo | None:
         """The broker that its words must go through, if any."""
         return None
-
-    def closed_before_stop(self, tasks: Iterable[Task]) -> bool:
-        """Whether all their ranks had closed when someone else began to stop the run."""
-        return self.open_at_stop(tasks) == []
 
     def open_at_stop(self, tasks: Iterable[Task]) -> list[Task] | None:
         """Those with a rank that had not closed by then, if that is known."""
@@ -210,32 +184,9 @@ class Launcher(ABC):
         """As the first rank to fail has ended, if the task's own status is that of another."""
         return crash
 
-    def restarted_elsewhere(self) -> list[str]:
-        """The components whose tasks here must start again, since others have."""
-        return []
-
-    def recall_after_power_cut(self) -> list[str]:
-        """Have other launchers restart what has not begun again since. Gives those components."""
-        return []
-
-    def rewind(self, needed: bool) -> int:
-        """Go back to the latest cut if `needed`, unless another launcher just has. Gives the
-        cut."""
-        if needed:
-            return admin.rewind(self.folder, None)[0]
-        return admin.browse(self.folder, self.run.lost).run.rewinds[-1]
-
-    def roll_back(self, generation: int, timeout: float) -> None:
-        """Have every component go back to its checkpoint, unless another launcher just has."""
-        admin.roll_back(self.folder, generation, timeout)
-
     def models_past_cut(self, timeout: float) -> set[str]:
         """Those whose ranks here could join only after a rewind."""
         return admin.models_past_cut(self.folder, None, timeout)
-
-    def was_rewound(self) -> bool:
-        """Whether another launcher has done so since the tasks here were started."""
-        return False
 
     def why_leave(self, failing: bool = False) -> str:
         """Why the rest of the run must be left to the next job, if it must.
@@ -263,8 +214,6 @@ class Launcher(ABC):
 
 
 class LocalLauncher(Launcher):
-    follows_policy = True
-
     def __init__(
         self,
         run: RunSpec,

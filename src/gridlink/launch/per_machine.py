@@ -7,7 +7,6 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Collection, Iterable
 from contextlib import suppress
 from functools import partial
 from math import inf
@@ -20,7 +19,7 @@ from gridlink.cluster.stopping import REPEATABLE
 from gridlink.config.shares import ranks_of_share
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.periods import Interval
-from gridlink.errors import ConfigError, GridlinkError, NotSaved, RunStopped, Timeout
+from gridlink.errors import ConfigError, DataLost, GridlinkError, NotSaved, RunStopped, Timeout
 from gridlink.launch import outside_files, stop_note
 from gridlink.launch.broker_config import BrokerConfig, split_address
 from gridlink.launch.broker_process import BrokerProcess
@@ -35,6 +34,7 @@ from gridlink.launch.supervision.last_reads import LastReads
 from gridlink.launch.supervision.quorum_watch import QuorumWatch
 from gridlink.launch.tasks import Task
 from gridlink.wire.folder import BrokerInfo, RunFolder
+from gridlink.wire.job import Orders
 from gridlink.wire.messages import Absence, Losses
 from gridlink.wire.records import ENDED, REWINDS
 from gridlink.wire.status import Status
@@ -135,12 +135,11 @@ class PerMachineLauncher(Launcher):
         super().__init__(run, folder)
         self._config, self.heir = replace(config, supervisor=os.getpid()), heir
         self._index, _ = parse_share(config.share)
-        self._blamed = config.machine
+        self.share, self._blamed = config.share, config.machine
         self.has_lost_machine = False
         """Once it has stopped: whether the run was stopped for that."""
         self._restarts: dict[str, int] = {}
         self._components = {task.component for task in self.tasks()}
-        self._heard_restarts: dict[str, int] = {}
         self._ended = threading.Event()
         self._began, self._next_look = time.monotonic(), 0.0
         self._last_reads = LastReads(folder, run.lost)
@@ -262,81 +261,29 @@ class PerMachineLauncher(Launcher):
                 return each
         return None
 
-    def announce_relaunch(
-        self, tasks: Collection[Task], timeout: float, job: bool = False, sound: Iterable[Task] = ()
-    ) -> list[Task]:
-        spared = super().announce_relaunch(tasks, timeout, job, sound)
-        if job:
-            self._check_outside_files(timeout)
-        return spared
-
-    def _check_outside_files(self, timeout: float) -> None:
+    def check_past(self, timeout: float) -> None:
         """Once, before any rank or rewind. Only the coordinator knows the run's past."""
         if not self._has_checked_files:
             outside_files.check(self.folder, past_of(self.folder, timeout))
             self._has_checked_files = True
-
-    def announce_restart(
-        self, component: str, whole: bool = False, along: Collection[str] = ()
-    ) -> None:
-        """A count that another machine has raised is left for `restarted_elsewhere` to find."""
-        if not (whole or self.run.components[component].checkpoint_every):
-            return
-        seen = self._restarts.get(component, self._heard_restarts.get(component, 0))
-        count = admin.restart(self.folder, self._card, component, seen, self.run.lost, whole, along)
-        if component in self._components:
-            self._restarts[component] = count
 
     @property
     def _via(self) -> BrokerInfo | None:
         """So a machine whose broker is refused says nothing, and starts no rank."""
         return None if self._broker_process.has_left else self._card
 
-    def closed_before_stop(self, tasks: Iterable[Task]) -> bool:
-        """Only `has_finished` speaks for the other machines too."""
-        return False
+    def obey(self, orders: Orders) -> None:
+        self._restarts = dict(orders.restarts)
 
-    def restarted_elsewhere(self) -> list[str]:
-        risen = {
-            name: count
-            for name, count in self._heard_restarts.items()
-            if name in self._components and count > self._restarts.setdefault(name, count)
-        }
-        self._restarts |= risen
-        return list(risen)
-
-    def recall_after_power_cut(self) -> list[str]:
-        """A machine whose ranks had finished sees no crash."""
-        view = admin.browse(self.folder, self.run.lost, COMMON)
-        ended = [
-            name
-            for name, spec in self.run.components.items()
-            if spec.command and spec.can_restart and not view.components[name].supervised(view.run)
-        ]
-        for name in ended:
-            self.announce_restart(name, whole=True)
-        return ended
-
-    def rewind(self, needed: bool) -> int:
-        if needed:
-            self._check_outside_files(self.run.lost)
-            admin.rewind(self.folder, None, self._restarts.get(REWINDS))
-        view = admin.browse(self.folder, self.run.lost, COMMON)
-        self._restarts = view.restarts()
-        return view.run.rewinds[-1]
-
-    def roll_back(self, generation: int, timeout: float) -> None:
-        super().roll_back(generation, timeout)
-        self._restarts = admin.browse(self.folder, timeout, COMMON).restarts()
+    def rewind(self) -> int:
+        self.check_past(self.run.lost)
+        admin.rewind(self.folder, None, self._restarts.get(REWINDS))
+        return admin.browse(self.folder, self.run.lost, COMMON).run.rewinds[-1]
 
     def models_past_cut(self, timeout: float) -> set[str]:
         """The history is noted first, so that machines which start together rewind once."""
         self._restarts.setdefault(REWINDS, admin.browse(self.folder, timeout, COMMON).run.history)
         return admin.models_past_cut(self.folder, self._config.name, timeout)
-
-    def was_rewound(self) -> bool:
-        heard = self._heard_restarts.get(REWINDS)
-        return heard is not None and heard > self._restarts.setdefault(REWINDS, heard)
 
     def is_over(self) -> bool:
         """The broker serves other machines until one sees that all ranks have finished.
@@ -408,18 +355,17 @@ class PerMachineLauncher(Launcher):
         """This machine's own broker knows, so that a thousand machines do not ask one."""
         while not self._ended.wait(0.1):
             with suppress(GridlinkError, OSError):
-                card, seen = self.folder.card(self._config.name), self._heard_restarts
+                card, seen = self.folder.card(self._config.name), self.heard_restarts
                 if card and (counts := admin.restarts(self.folder, card, _LONGEST_GLANCE, seen)):
-                    self._heard_restarts = counts
+                    self.heard_restarts = counts
                     self.news.put(None)
 
     def _tell_finished(self) -> None:
         """A rank may still crash after its close, so the seeds wait for its exit."""
         card = self._card
-        followed = {*self._components, REWINDS}
-        restarts = {name: n for name, n in self._restarts.items() if name in followed}
+        restarts = self._restarts
         if self._told != (card.life, restarts) and not self.folder.stopped_file.exists():
-            with suppress(Timeout, RunStopped):
+            with suppress(Timeout, RunStopped, DataLost):  # The next orders heed a power cut.
                 admin.finish(self.folder, card, restarts)
                 self._told = card.life, restarts
 
@@ -435,7 +381,8 @@ class PerMachineLauncher(Launcher):
             time.sleep(0.05)
         self._restarts = counts
         for component in sorted(self._components):
-            self.announce_restart(component)
+            if self.run.components[component].checkpoint_every:
+                admin.restart(self.folder, self._card, component, counts[component], self.run.lost)
 
     def _is_name_taken(self) -> bool:
         card, brokers = self._card, admin.status(self.folder, self.run.lost).brokers

@@ -51,7 +51,6 @@ class Task:
     """More variables, each of which names a file with this text."""
     scripts: Mapping[str, str] = field(default_factory=dict)
     """Shell scripts by name, which come first on its PATH."""
-    finished: bool = False
     doomed: bool = False
     """Its present life has lost a node, and its launcher would wait for that node to answer."""
 
@@ -119,7 +118,7 @@ class TaskProcess:
         if task.rank is not None:
             who["GRIDLINK_RANK"] = str(task.rank)
             who[ONE_RANK] = " ".join(launcher_ranks())
-        task.finished = task.doomed = False
+        task.doomed = False
         variables = changed({**environment(folder), **(env or {}), **who}, task.variables)
         if task.rank is None:
             variables = dict.fromkeys(_MPI_FOLDERS, self._own_folder()) | variables

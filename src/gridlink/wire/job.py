@@ -114,6 +114,10 @@ class JobTerms(Struct, frozen=True):
     """The components whose programs cannot end well without a close."""
     their_end: int = 0
     """The time at which those end."""
+    share: str = ""
+    """Of a launcher that has only one machine's ranks. Each share has a record of its own."""
+    is_heir: bool = False
+    """It takes over from a launcher that was lost, in the middle of a job."""
 
 
 class JobRecord(Struct, kw_only=True):
@@ -130,6 +134,8 @@ class JobRecord(Struct, kw_only=True):
     fence: int = 0
     """The run's fence that the tasks' present starts are behind. It is 0 until the job begins."""
     history: int = 0
+    restarts: dict[str, int] = {}
+    """Of a share: each component's count of restarts, as far as its tasks have followed them."""
     heirs: dict[str, str] = {}
     """By machine, where its ranks go when they next start."""
     broker_moves: dict[str, BrokerMove] = {}
@@ -236,6 +242,8 @@ class Report(Struct, kw_only=True):
     machines: list[Machine]
     """Those that it starts tasks on. A spare is one that has none."""
     processes: list[Process]
+    restarts: dict[str, int] = {}
+    """The counts that a share's own broker has heard of. A change only hastens the report."""
     closes: dict[str, dict[int, int]] = {}
     """By component and rank, the lives that closed and ended well, while their command runs."""
     ended_lives: list[int] = []
@@ -250,6 +258,8 @@ class Orders(Struct, kw_only=True):
     """The part of the record that one launcher has to make true."""
 
     version: int
+    restarts: dict[str, int]
+    """As in the record, and with the count of rewinds."""
     tasks: list[TaskRecord]
     heirs: dict[str, str]
     broker_moves: list[BrokerMove]

@@ -4,9 +4,8 @@ That status may be a pipe's, or a model's answer to its machine's shutdown. So a
 only if each of its ranks has joined, and has itself ended well.
 """
 
-from gridlink.cluster.outcomes import UNJOINED
+from gridlink.cluster.outcomes import UNJOINED, Exits, Verdict
 from gridlink.cluster.policy.turn import Turn
-from gridlink.wire import messages as m
 from gridlink.wire.job import Exit, TaskRecord, task_name
 
 _OPTIONAL = "If the job can do without it, set `optional = true`."
@@ -43,9 +42,9 @@ def judged(turn: Turn) -> list[tuple[TaskRecord, Faults]]:
     return found
 
 
-def judge(turn: Turn, tasks: list[TaskRecord]) -> m.ExitVerdict:
+def judge(turn: Turn, tasks: list[TaskRecord]) -> Verdict:
     assert turn.facts.survey
-    return turn.facts.survey.judge(m.JudgeExits(0, turn.ranks(tasks), turn.record.terms.must_close))
+    return turn.facts.survey.judge(Exits(turn.ranks(tasks), turn.record.terms.must_close))
 
 
 def _faults(turn: Turn, task: TaskRecord, ending: Exit, missing: dict[int, str]) -> Faults:

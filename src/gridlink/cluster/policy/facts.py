@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from gridlink.cluster.diagnosis.stragglers import Straggler
 from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.outcomes import Exits, Verdict
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.job import Exit, Machine, Process, TaskKey, TaskRecord
@@ -31,7 +32,7 @@ class Survey:
     missing: list[Rank]
     """The ranks that others wait for, and that have long had no process."""
     hung: Mapping[Rank, Hang]
-    judge: Callable[[m.JudgeExits], m.ExitVerdict]
+    judge: Callable[[Exits], Verdict]
 
 
 @dataclass(frozen=True)

@@ -1,14 +1,12 @@
 """The policy's table: the rules in their order, and those that begin and start a job's tasks."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from itertools import groupby
 
 from gridlink.cluster.policy import exits, failures, machines, stragglers
 from gridlink.cluster.policy.facts import Facts
-from gridlink.cluster.policy.false_ends import FalseEnds
 from gridlink.cluster.policy.turn import Act, Turn
 from gridlink.cluster.rewinding import time_text
-from gridlink.config.cuts import ending_at
 from gridlink.wire.job import FAILED, NEXT_JOB, ComponentTries, JobRecord, Report, TaskRecord
 from gridlink.wire.records import POWER_CUT
 
@@ -43,21 +41,48 @@ def follow_fence(turn: Turn) -> None:
     record, run = turn.record, turn.facts.view.run
     if record.fence == run.fence:
         return
-    needs_rewind = False
+    record.restarts, needs_rewind = _restart_counts(turn), False
     if record.fence and run.history > record.history:
         is_asked = record.rewind_from is not None
         why = "The run recovers together. Rewound" if is_asked else "The run was rewound"
         turn.say(f"{why} to {time_text(run.rewinds[-1])}. Every component starts again.")
         record.rewind_from = None
     elif record.fence and not record.is_starting_over:
-        if not all(turn.spec(task).can_restart for task in record.tasks):
+        launched = {name: spec for name, spec in turn.run.components.items() if spec.command}
+        if not all(spec.can_restart for spec in launched.values()):
             return turn.end(FAILED, error=POWER_CUT)
-        turn.say("All the brokers stopped at once. Every component starts again.")
+        _begin_after_loss(turn, launched)
         needs_rewind = turn.run.rewinds_by_itself
-    record.fence, record.history, record.is_starting_over = run.fence, run.history, True
-    turn.stop(record.tasks, job=True)
+    record.is_starting_over = bool(record.fence) or not record.terms.is_heir
+    record.fence, record.history = run.fence, run.history
+    turn.stop(record.tasks, job=record.is_starting_over)
     if needs_rewind:
         turn.rewind()
+
+
+def _begin_after_loss(turn: Turn, launched: Collection[str]) -> None:
+    """The first share to hear of it recalls the others: one that has finished sees no crash."""
+    view = turn.facts.view
+    fenced = [name for name in launched if not view.components[name].supervised(view.run)]
+    for name in fenced:
+        turn.recall(name)
+    why = "All the brokers stopped at once" if fenced else "Both copies of some steps are lost"
+    turn.say(f"{why}. Every component starts again from its checkpoint.")
+
+
+def _restart_counts(turn: Turn) -> dict[str, int]:
+    names = turn.record.tries if turn.record.terms.share else ()
+    return {name: turn.facts.view.components[name].restarts for name in names}
+
+
+def follow_restarts(turn: Turn) -> None:
+    """A share restarts its ranks of a component that another share has recalled."""
+    for name, count in _restart_counts(turn).items():
+        if count > turn.record.restarts[name]:
+            turn.record.restarts[name] = count
+            turn.say(f"Restarting {name}, whose ranks on another machine start again.")
+            turn.stop(turn.tasks_of(name))
+            turn.go_back(turn.run.components[name].restarts_at_cut)
 
 
 def follow_checkpoints(turn: Turn) -> None:
@@ -76,17 +101,13 @@ def follow_checkpoints(turn: Turn) -> None:
 
 def recall_misled_readers(turn: Turn) -> None:
     """A reader may have taken the close of a rank that now restarts for the end of its input."""
-    record, survey, job = turn.record, turn.facts.survey, turn.facts.view.run.job
+    record, survey = turn.record, turn.facts.survey
     if record.is_starting_over or not (survey and turn.has_fresh_survey):
         return
     restarting = turn.ranks(task for task in turn.tasks_in("pending") if turn.spec(task).outputs)
     for producer, ranks in restarting.items():
         tries = record.tries[producer]
-        seen = {(producer, *each) for each in tries.cleared.items()}
-        if job and job.end:
-            ends = FalseEnds(ending_at(turn.run, job.end), seen=seen)
-        else:
-            ends = FalseEnds(turn.run, record.terms.must_close, record.terms.their_end, seen)
+        ends = turn.false_ends({(producer, *each) for each in tries.cleared.items()})
         readers = {each.consumer: None for each in ends.misled(survey.status, producer, ranks)}
         tries.cleared = {rank: life for _, rank, life in sorted(ends.seen)}
         for reader in readers:
@@ -98,8 +119,10 @@ def recall_misled_readers(turn: Turn) -> None:
                 )
                 cause = "" if tries.last else f"{producer} must restart. "
                 return turn.end(FAILED, cause + reason, tries.last)
-            if any(task.state != "pending" for task in tasks):
-                turn.say(f"Restarting {reader}, which may have seen {producer} close.")
+            is_restarting = tasks and all(task.state == "pending" for task in tasks)
+            if not (is_restarting and (spec.checkpoint_every or not record.terms.share)):
+                turn.say_misled(reader, producer)
+                turn.recall(reader)
                 turn.stop(tasks)
 
 
@@ -139,6 +162,7 @@ def start_pending(turn: Turn) -> None:
 
 RULES: tuple[Callable[[Turn], None], ...] = (
     follow_fence,
+    follow_restarts,
     follow_checkpoints,
     machines.mind_machines,
     recall_misled_readers,

@@ -5,6 +5,8 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from gridlink.cluster.policy.facts import Facts
+from gridlink.cluster.policy.false_ends import FalseEnds
+from gridlink.config.cuts import ending_at
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire import messages as m
 from gridlink.wire.job import (
@@ -91,8 +93,39 @@ class Turn:
 
     def restart(self, task: TaskRecord, needs_rewind: bool = False) -> None:
         """End a task that has failed, and all that must go back with it."""
+        if self.record.terms.share and self.spec(task).checkpoint_every:
+            self._recall_with_misled(task.component)
         self.stop(self.restart_group(task), failed=task)
-        if needs_rewind or self.spec(task).restarts_at_cut:
+        self.go_back(needs_rewind or self.spec(task).restarts_at_cut)
+
+    def recall(self, component: str, along: Collection[str] = ()) -> None:
+        """Have the other shares restart their ranks of it, and all shares those of `along`."""
+        if self.record.terms.share:
+            count = self.facts.view.components[component].restarts
+            self.acts.append(m.Restart(0, component, count, "", "", True, list(along)))
+            if component in self.record.tries:
+                self.record.restarts[component] = count + 1
+
+    def _recall_with_misled(self, component: str) -> None:
+        """Or the shares would find them one by one, and a reader's next life could see a close."""
+        survey = self.facts.survey
+        along = self.false_ends().restarting_along(survey.status, component) if survey else {}
+        for reader, producer in along.items():
+            self.say_misled(reader, producer)
+        self.recall(component, along)
+
+    def false_ends(self, seen: Collection[tuple[str, int, int]] = ()) -> FalseEnds:
+        job, terms = self.facts.view.run.job, self.record.terms
+        if job and job.end:
+            return FalseEnds(ending_at(self.run, job.end), seen=seen)
+        return FalseEnds(self.run, terms.must_close, terms.their_end, seen)
+
+    def say_misled(self, reader: str, producer: str) -> None:
+        self.say(f"Restarting {reader}, which may have seen {producer} close.")
+
+    def go_back(self, needs_rewind: bool) -> None:
+        """Take the whole run back with a restart, if it must go."""
+        if needs_rewind:
             self.rewind()
         elif self.facts.is_replayable and not self.record.is_starting_over:
             self.say(

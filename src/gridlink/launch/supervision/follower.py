@@ -2,8 +2,9 @@
 
 import time
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 from msgspec import structs
@@ -11,7 +12,7 @@ from msgspec import structs
 from gridlink.client.calls import exit_note
 from gridlink.client.joining.mask_gate import open_gate
 from gridlink.config.times.periods import Interval
-from gridlink.errors import RunStopped
+from gridlink.errors import ConfigError, RunStopped, Timeout
 from gridlink.launch.crash_report import Crash, MachineLost, RunFailed, exit_of, failure
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.strays import daemons
@@ -32,7 +33,9 @@ from gridlink.wire.job import (
 )
 from gridlink.wire.records import REWOUND, STOPPED
 
-_CLOSES_REST = 1.0
+_CLOSES_REST = _GLANCE = 1.0
+_LOOKS = 10
+"""How often in `timeouts.lost` a share asks, while all is well. There may be a thousand."""
 
 
 @dataclass
@@ -55,7 +58,9 @@ class Follower(Job):
         length: Interval = 0,
     ) -> None:
         super().__init__(launcher, cwd, restarts, echo, repeatable, length)
-        self._terms = JobTerms(restarts, launcher.must_close, launcher.their_end)
+        self._terms = JobTerms(
+            restarts, launcher.must_close, launcher.their_end, launcher.share, launcher.heir
+        )
         self._homes: list[tuple[TaskKey, list[str]]] = []
         self._starts: dict[TaskKey, _Start] = {}
         self._ended: dict[tuple[TaskKey, int], Crash] = {}
@@ -63,8 +68,16 @@ class Follower(Job):
         self._finished: set[TaskKey] = set()
         self._closes: dict[str, dict[int, int]] = {}
         self._next_closes = 0.0
+        self._next_look, self._has_begun = 0.0, False
+        rest = 1.0 if launcher.starts_all else launcher.run.lost / _LOOKS
         self._loop = Loop(
-            self, launcher.folder, self._patience, time.monotonic, self._ask, lambda: launcher._via
+            self,
+            launcher.folder,
+            self._patience,
+            time.monotonic,
+            self._ask,
+            lambda: launcher._via,
+            rest,
         )
 
     def _supervise(self) -> None:
@@ -72,27 +85,39 @@ class Follower(Job):
         self._homes = [(task.key, launcher.homes(task)) for task in self._tasks]
         if launcher.run.rewinds_by_itself:
             self._begin_at_cut()
-        self._set_gates()
-        self._learn_end()
+        if not launcher.heir:
+            self._set_gates()
         is_gated = launcher.starts_all
         while True:
             try:
                 self._loop.turn()
             except RunStopped:
                 self._require_folder()
-                if not self._processes.has_started_any:
-                    raise
-                return self._see_off()
+                if launcher.starts_all and self._processes.has_started_any:
+                    return self._see_off()
+                if ended := [each.life.task for each in self._starts.values() if each.exit]:
+                    raise self._stopped(ended[0]) from None
+                raise
             if orders := self._loop.orders:
                 self._follow(orders)
+            self._look_for_lost_shares()
             launcher.watch()
             is_gated = is_gated and self._open_for_joined()
             if orders and orders.is_done and not self._has_work() and self._is_over():
                 return self._require_folder()
+            if orders and not orders.is_settled:
+                launcher.news.put(None)
             self._sleep()
             self._require_folder()
             if launcher.starts_all and self._is_stopped():
                 return self._see_off()
+
+    def _look_for_lost_shares(self) -> None:
+        launcher = self._launcher
+        if self._lives and not launcher.starts_all and time.monotonic() > self._next_look:
+            with suppress(Timeout, RunStopped, ConfigError):
+                launcher.losses(_GLANCE)
+            self._next_look = time.monotonic() + launcher.run.lost / _LOOKS
 
     def _follow(self, orders: Orders) -> None:
         launcher = self._launcher
@@ -122,6 +147,14 @@ class Follower(Job):
             if order.is_doomed and order.key in self._starts:
                 self._starts[order.key].life.task.doomed = True
         self._launcher.obey(orders)
+        if orders.outcome:
+            return
+        if not self._has_begun:
+            self._ask(partial(self._launcher.check_past, self._patience))
+            self._learn_end()
+            self._has_begun = True
+        if self._processes.has_started_any and any(t.state == "pending" for t in orders.tasks):
+            self._ask(self._launcher.await_machines)
 
     def start(self, tasks: list[TaskRecord]) -> None:
         own = [self._launcher.task_for(order) for order in tasks]
@@ -152,7 +185,11 @@ class Follower(Job):
             if not self._starts[crash.task.key].order.restarts:
                 self._launcher.check_first_start(crash)
         launcher, components = self._launcher, {task.component for task in self._lives}
-        stay = {name for name in components if staying.has_ended(launcher.folder, name)}
+        stay = {
+            name
+            for name in components
+            if launcher.starts_all and staying.has_ended(launcher.folder, name)
+        }
         if time.monotonic() >= self._next_closes:
             meant = self._processes.meant_closes()
             self._closes = {task.component: lives for task, lives in meant.items()}
@@ -167,6 +204,7 @@ class Follower(Job):
                 Process(key, each.order.start, each.exit, key[0] in stay and not each.exit)
                 for key, each in self._starts.items()
             ],
+            restarts=launcher.heard_restarts,
             closes=self._closes,
             ended_lives=ended,
             unlocked_lives=unlocked,

@@ -1,4 +1,4 @@
-"""What every supervised job does, from its brokers' start to their stop, whoever restarts tasks."""
+"""A supervised job, from its brokers' start to their stop. `follower.py` runs its tasks."""
 
 import logging
 import signal
@@ -99,10 +99,6 @@ class Job(ABC):
     @abstractmethod
     def _has_ended_well(self, task: Task) -> bool: ...
 
-    def _exited_tasks(self) -> list[Task]:
-        """Those that have given 0, without the coordinator having recorded that."""
-        return [life.task for life in self._unconfirmed()]
-
     def _faults(self, life: TaskProcess) -> dict[int, Fault]:
         return self._processes.faults(life.task, self._processes.endings(life))
 
@@ -157,7 +153,7 @@ class Job(ABC):
             try:
                 if self._lives and not self._is_stopped():
                     with suppress(GridlinkError, OSError):
-                        self._launcher.announce_relaunch(self._lives, _PARTING_PATIENCE)
+                        self._launcher.announce_parting(self._lives, _PARTING_PATIENCE)
                 self._processes.end(self._lives)
                 if failed:
                     staying.await_last_reads(self._launcher.folder, [t.component for t in kept])
@@ -227,13 +223,11 @@ class Job(ABC):
             log.warning("The job begins again, to widen a stand-in's mask.")
             raise Leaving(AGAIN)
 
-    def _learn_end(self) -> int:
-        """The cut at which this job ends, or 0."""
+    def _learn_end(self) -> None:
         folder, alone = self._launcher.folder, self._launcher.starts_all
         if cut := self._ask(partial(admin.begin_job, folder, self._length, alone, self._patience)):
             log.info("This job is to end at %s.", time_text(cut))
         self._when_finished = AT_CUT if cut else 0
-        return cut
 
     def _begin_at_cut(self) -> None:
         """Spares the models a start that would be refused. If a shard is silent, they name it."""
@@ -244,7 +238,7 @@ class Job(ABC):
                 question = partial(launcher.models_past_cut, self._patience)
                 past &= ask(question, 0, self._mind_the_run)
             if past:
-                cut = time_text(ask(partial(launcher.rewind, True), 0, self._mind_the_run))
+                cut = time_text(ask(launcher.rewind, 0, self._mind_the_run))
                 log.warning("%s did not stop at a cut. Rewound to %s.", min(past), cut)
 
     def _open_for_joined(self) -> bool:
@@ -271,7 +265,10 @@ class Job(ABC):
 
         A task that had closed may take its time. Any other must not hang, or join the next job.
         """
-        launcher, tasks = self._launcher, [*self._lives, *self._exited_tasks()]
+        launcher, tasks = (
+            self._launcher,
+            [*self._lives, *(life.task for life in self._unconfirmed())],
+        )
         unclosed = launcher.open_at_stop(tasks)
         unfinished = set(tasks if unclosed is None else unclosed)
         deadline = time.monotonic() + launcher.run.lost
@@ -279,7 +276,9 @@ class Job(ABC):
             crashed = self._crashed_by_now()
             crashed += [life.task for life in self._unconfirmed() if self._faults(life)]
             self._heed()
-            if failed := crashed + [task for task in self._exited_tasks() if task in unfinished]:
+            if failed := crashed + [
+                life.task for life in self._unconfirmed() if life.task in unfinished
+            ]:
                 raise self._stopped(failed[0])
             if not self._has_work():
                 return

@@ -9,7 +9,7 @@ from math import inf
 from typing import Any, Protocol
 
 from gridlink.client import admin
-from gridlink.errors import ConfigError, PeerLost, PeerStalled, Timeout
+from gridlink.errors import ConfigError, PeerLost, PeerStalled, RunStopped, Timeout
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo, RunFolder
 from gridlink.wire.job import Orders, Process, Report, TaskRecord
@@ -48,8 +48,13 @@ class Loop:
         now: Callable[[], float],
         insist: Callable[[Callable[[], Any]], Any],
         via: Callable[[], BrokerInfo | None] = lambda: None,
+        rest: float = _LONGEST_REST,
     ) -> None:
-        """`insist` repeats a question until a coordinator answers it, or raises."""
+        """`insist` repeats a question until a coordinator answers it, or raises.
+
+        `rest` is the time between two reports while all is well.
+        """
+        self._rest = rest
         self._runner, self._folder, self._patience = runner, folder, patience
         self._now, self._insist, self._via = now, insist, via
         self._numbers, self._for_a_shard = count(1), _FOR_A_SHARD
@@ -97,8 +102,8 @@ class Loop:
         if report != self._last:
             self._last, self._changed_at = report, now
             return True
-        rest = inf if self._is_settled else (now - self._changed_at) / 4
-        return now >= self._asked_at + min(rest, _LONGEST_REST)
+        rest = min((now - self._changed_at) / 4, _LONGEST_REST)
+        return now >= self._asked_at + (self._rest if self._is_settled else rest)
 
     @property
     def _is_settled(self) -> bool:
@@ -115,6 +120,6 @@ class Loop:
         if not self._is_settled or any(each.exit for each in report.processes):
             orders: Orders = self._insist(question)
             return orders
-        with suppress(Timeout, PeerLost, PeerStalled, ConfigError):
+        with suppress(Timeout, PeerLost, PeerStalled, ConfigError, RunStopped):
             return question(_GLANCE)
         return None

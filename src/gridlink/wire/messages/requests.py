@@ -169,25 +169,6 @@ class Finish(Request):
     restarts: dict[str, int]
 
 
-class JudgeExits(Request):
-    """The tasks of these ranks have given the status 0."""
-
-    ranks: dict[str, list[int]]
-    must_close: list[str] = []
-    """The components whose programs cannot end well without a close."""
-    meant: dict[str, dict[int, int]] = {}
-    """By component and rank, the lives that closed and ended well, while their launcher runs."""
-
-
-class ExitVerdict(Reply):
-    missing: dict[str, dict[int, str]]
-    """By component and rank, why it has not finished."""
-    sure: bool = True
-    """False if a later survey may show more."""
-    reading: set[str] = set()
-    """The components of which one of these ranks has reads or a checkpoint left in this job."""
-
-
 class OfferSpare(Request):
     """A spare machine asks whether it is needed. `Okay` means that it is not."""
 
@@ -228,8 +209,6 @@ class Losses(Reply):
     """Some steps are lost, and a `RollBack` would have them put again."""
     quorum: bool = True
     """False if the records take no writes, and that is no mere stall."""
-    missing: list[tuple[str, int]] = []
-    """The ranks that others wait for, and that have long had no process."""
     unstarted: list[str] = []
     """The shares whose machines have not come to this job."""
     working: bool = False
