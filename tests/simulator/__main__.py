@@ -21,6 +21,7 @@ from tests.simulator import (
     sickness,
     together,
     tracing,
+    unclean,
     variety,
 )
 from tests.simulator.clock import Breach
@@ -36,6 +37,7 @@ KINDS = {
     "behind": "backlogs are copied slowly, behind the puts",
     "between": "the ocean puts seldom, and is read between its puts",
     "chained": "as between, in jobs that may end between two puts",
+    "unclean": "jobs end with one, two or all machines, and no model restarts to the same bits",
     "leaving": "the models recover together, while a reader detaches and a guest reads",
     "launched": "the coordinator's policy restarts the ranks, through a launcher",
 }
@@ -68,6 +70,7 @@ def simulate(kinds, seed, trace=None):
     source = chains if "chained" in kinds else source
     source = leaving if "leaving" in kinds else source
     source = launching if "launched" in kinds else source
+    source = unclean if "unclean" in kinds else source
     return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 
 

@@ -208,6 +208,34 @@ def power_cut(world, seconds, spare_ranks=False, bad_disk=None, missing=None):
     over()
 
 
+def end_uncleanly(world, crashed, seconds, bad_disk=None):
+    """These brokers' machines lose power. After `seconds`, every other process is killed.
+
+    That is how a job ends when it loses a node. The other kernels keep what they have not synced.
+    """
+    over = world.trouble(f"unclean end of {crashed} after {seconds:.2f} s, bad_disk={bad_disk}")
+    machines = list(dict.fromkeys(map(world.machine, crashed)))
+    pairs = [(a, b) for a, b in product(_machines(world), repeat=2) if {a, b} & {*machines}]
+    world.network.cut(pairs := [(a, b) for a, b in pairs if a != b])
+    _end_processes(world, machines)
+    sleep(seconds)
+    _end_generation(world, spare_ranks=False, has_power=True)
+    world.network.mend(pairs)
+    if bad_disk:
+        _spoil(world, *bad_disk)
+    _next_job(world, world.random.random(), None, differing=1)
+    over()
+
+
+def _end_processes(world, machines):
+    for process in (*world.brokers.values(), *world.ranks.values()):
+        if process.machine in machines:
+            process.kill()
+    for name in world.brokers:
+        if world.machine(name) in machines:
+            world.disks[name].lose_power()
+
+
 def down_and_up(world, seconds, missing=None):
     over = world.trouble("down and up")
     world.fenced = inf
@@ -259,18 +287,19 @@ def _generation(world):
     return world.records("run").run.generation
 
 
-def _end_generation(world, spare_ranks):
+def _end_generation(world, spare_ranks, has_power=False):
     world.referee.amnesia.add(generation := _generation(world))
     if not world.scenario.durable:
         world.fenced = generation
     for name, broker in world.brokers.items():
         broker.kill()
-        world.disks[name].lose_power()
+        if not has_power:
+            world.disks[name].lose_power()
     for rank in () if spare_ranks else world.ranks.values():
         rank.kill()
 
 
-def _next_job(world, seconds, missing):
+def _next_job(world, seconds, missing, differing=0.3):
     sleep(seconds)
     world.folder.stopped = False
     for name in world.random.sample(world.names, len(world.names)):
@@ -279,7 +308,7 @@ def _next_job(world, seconds, missing):
         sleep(world.random.choice([0, 0, 0.1, 1]))
     for key, rank in world.ranks.items():
         if not rank.alive:
-            world.start_rank(key, world.scenario.differing and world.random.random() < 0.3)
+            world.start_rank(key, world.scenario.differing and world.random.random() < differing)
     if missing:
         until(world.whole, world.scenario.run.lost + 5, 0.1)
         if _awaited(world, missing):  # The operator does as the status says.

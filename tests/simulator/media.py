@@ -3,6 +3,7 @@
 import errno
 from functools import cached_property
 from math import inf
+from random import Random
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,16 +13,24 @@ from gridlink.wire.folder import RunFolder
 
 
 class Marks:
-    """They outlive every fault of the disk, which is when a wrong one would do most harm."""
+    """They outlive all damage to the disk, which is when a wrong one would do most harm."""
 
     def __init__(self):
         self._marks = {}
+        self._since_sync = {}
+        """By shard, each mark that a power cut could leave. None stands for no file."""
 
     def read(self):
         return dict(self._marks)
 
     def write(self, shard, mark, sync):
         self._marks[shard] = mark
+        self._since_sync[shard] = [*(() if sync else self._since_sync.get(shard, [None])), mark]
+
+    def lose_power(self, random):
+        left = {shard: random.choice(marks) for shard, marks in self._since_sync.items()}
+        self._marks = {shard: mark for shard, mark in left.items() if mark}
+        self._since_sync = {shard: [mark] for shard, mark in left.items()}
 
 
 class Disk:
@@ -29,7 +38,12 @@ class Disk:
 
     def __init__(self, random):
         self._random = random
+        self._chance = Random(repr(random.getstate()))
+        """Decides what a power cut leaves, and takes no draw from the world's faults."""
         self.content, self.marks = {}, Marks()
+        """As the machine's kernel shows them."""
+        self._synced = {}
+        """For each file with bytes that are not synced, what it had before. None if it is new."""
         self.earlier = {}
         """The content at some time in the past."""
         self.full = self.tearing = False
@@ -55,7 +69,7 @@ class Disk:
         return found
 
     def write(self, shard, number, offset, chunks):
-        """A torn write leaves any of its blocks, in a file of any length."""
+        """A torn write leaves any of its blocks, in a file of any length, and syncs none."""
         content = b"".join(map(bytes, chunks))
         self._occupy()
         assert offset % self.block == len(content) % self.block == 0
@@ -70,11 +84,13 @@ class Disk:
             raise FileNotFoundError(errno.ENOENT, "No such file")
         torn = self.tearing and self._random.random() < 0.7
         if torn:
+            self._synced.setdefault((shard, number), self.content.get((shard, number)))
             start, end = sorted(self._random.randint(0, len(content)) for _ in "ab")
             rest = bytes(end - start) + content[end:] if self._random.random() < 0.5 else b""
-            content = content[:start] + rest
-        elif not offset:
-            self._removed = {}
+            content = content[:start] + rest if self._chance.random() < 0.7 else content
+        else:
+            self._synced.pop((shard, number), None)
+            self._removed = self._removed if offset else {}
         if self._random.random() < 0.1:
             self.earlier = dict(self.content)
         self.content[shard, number] = before.ljust(offset, b"\0") + content
@@ -123,7 +139,26 @@ class Disk:
 
     def lose_power(self):
         """A removal is durable only once a later file has synced the folder."""
-        self.content, self._removed = self._removed | self.content, {}
+        chance, share = self._chance, self._chance.choice([1, 1, 0.5])
+        back = {name: old for name, old in self._removed.items() if chance.random() < share}
+        self.content, self._removed = back | self.content, {}
+        for name in sorted(self._synced.keys() & self.content.keys()):
+            if self._synced[name] is None and chance.random() < 0.3:
+                del self.content[name]
+            else:
+                self.content[name] = self._mixed(self._synced[name] or b"", self.content[name])
+        self._synced = {}
+        self.marks.lose_power(chance)
+        for beside in (each for each in vars(self).values() if isinstance(each, _Beside)):
+            beside.lose_power()
+
+    def _mixed(self, synced, cached):
+        """Any of the newer blocks, and a length from the old one to the new."""
+        chance, size = self._chance, self.block
+        length = chance.choice([len(cached), chance.randint(*sorted([len(synced), len(cached)]))])
+        share, synced = chance.choice([0, 0.5, 0.9, 1]), synced.ljust(length, b"\0")
+        sources = (cached if chance.random() < share else synced for _ in range(0, length, size))
+        return b"".join(each[n * size : (n + 1) * size] for n, each in enumerate(sources))[:length]
 
     def become(self, state):
         if "horizons" in vars(self):
@@ -137,6 +172,7 @@ class Disk:
                     self.content[name] = bytes(damaged)
         elif state != "good":
             self.content, self._removed = dict(self.earlier) if state == "old" else {}, {}
+            self._synced = {}
 
 
 class _Beside(Disk):

@@ -46,6 +46,9 @@ class Rank(Process):
                 if self._has_differed:  # Or else its close would pass for giving up.
                     self._call(self.link.next_time, OUTPUT)
             self.finished = True
+            is_stopped = self._world.fenced == inf  # Its close has then left the disks to `down`.
+            if not (is_stopped or self.key[0] in self._world.detached):
+                self._referee.closed(self.key, self.generation)
         except errors.GridlinkError as error:
             self._judge(error)
             self.error = type(error)
@@ -150,7 +153,7 @@ class Rank(Process):
     def _checkpointed(self, time):
         self._unredeemed = None
         if not self.superseded:
-            self._referee.checkpointed(self.key, time)
+            self._referee.checkpointed(self.key, time, self.generation)
         self._world.happened(self, "checkpoint", time)
 
     def _put(self, time):

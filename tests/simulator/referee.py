@@ -44,6 +44,10 @@ class Referee:
         self.checkpoints = defaultdict(int)
         self._marks = defaultdict(set)
         self._offered_checkpoints = defaultdict(int)
+        self._built_on = defaultdict(set)
+        """By rank: the time of each read, with a producer rank and the last put that it holds."""
+        self._final = defaultdict(int)
+        """Each rank's first put that no checkpoint, detach or close of a reader rests on."""
         self._closing = set()
         self._detached = set()
         self.amnesia = set()
@@ -152,6 +156,7 @@ class Referee:
             raise Breach("wrong", f"{reader} at {time} got {values}, which no saved puts give")
         if not binding:
             return
+        self._built_on[reader[:2]].update((time, producer, last) for producer in needs)
         shown = {}
         for piece, *variants in zip(pieces, match, *matches, strict=True):
             self._require_saved(piece)
@@ -165,10 +170,23 @@ class Referee:
     def offers_checkpoint(self, rank, time):
         self._offered_checkpoints[rank] = max(self._offered_checkpoints[rank], time)
 
-    def checkpointed(self, rank, time):
+    def checkpointed(self, rank, time, generation=inf):
         self._marks[rank].add(time)
         if all(time in self._marks[other] for other in self._ranks(rank[0])):
             self.checkpoints[rank[0]] = max(self.checkpoints[rank[0]], time)
+            for other in self._ranks(rank[0]) if generation >= self._fence else ():
+                self._settle_reads(other, time)
+
+    def closed(self, rank, generation):
+        """No power cut may take what it has put or read."""
+        if generation >= self._fence:
+            self._settle_reads(rank, inf)
+            self._final[rank] = max(self._final[rank], self.saved[rank])
+
+    def _settle_reads(self, rank, before):
+        for time, producer, last in () if rank in self._detached else self._built_on[rank]:
+            if time < before:
+                self._final[producer] = max(self._final[producer], last + 1)
 
     def closes(self, rank):
         self._closing.add(rank)
@@ -191,7 +209,7 @@ class Referee:
         self.saved.clear()
 
     def _forget(self, generation):
-        """What came after a checkpoint, and was only in memory, may be put again and differ."""
+        """What nothing final rests on, and was only in memory, may be put again and differ."""
         self.amnesia = {ended for ended in self.amnesia if ended >= generation}
         self.has_forgotten = True
         if not self._syncs:
@@ -201,9 +219,13 @@ class Referee:
         if self._durable:
             return
         self._fence, self._bits = generation, {}
-        self._stands = {p: v for p, v in self._stands.items() if p[2] < self.checkpoints[p[0]]}
+        self._built_on.clear()
+        self._stands = {p: v for p, v in self._stands.items() if p[2] < self._on_disk(p[:2])}
         for rank, time in self.saved.items():
-            self.saved[rank] = min(time, self.checkpoints[rank[0]])
+            self.saved[rank] = min(time, self._on_disk(rank))
+
+    def _on_disk(self, rank):
+        return max(self.checkpoints[rank[0]], self._final[rank])
 
     def _candidates(self, piece, binding):
         return [self._stands[piece]] if binding and piece in self._stands else self._offered[piece]

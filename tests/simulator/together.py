@@ -63,7 +63,7 @@ class Historian(Referee):
     def offers_checkpoint(self, rank, time):
         self._marks[rank].add(time)
 
-    def checkpointed(self, rank, time):
+    def checkpointed(self, rank, time, generation=None):
         """`told` knows what is complete."""
 
     def standing(self):

@@ -1,0 +1,46 @@
+"""Jobs that end with no stop, as one, two or all of their machines lose power.
+
+No model restarts to the same bits, so a lost step that anything final rests on is noticed.
+"""
+
+from random import Random
+
+from msgspec.structs import replace
+
+from gridlink.wire import messages as m
+from tests.simulator import faults
+from tests.simulator.nemesis import Nemesis, scenario_of
+from tests.simulator.scenario import with_density
+from tests.simulator.world import World
+
+_MOMENTS = [
+    (m.SyncPuts, m.Sync, m.Synced, m.PutsSynced),
+    (m.Close, m.AwaitDisks, m.CommitCheckpointReply, m.Checkpointed),
+]
+
+
+def simulate(seed, trace=None, harsh=False, dense=False):
+    scenario, random = scenario_of(seed, harsh), Random(f"unclean {seed}")
+    scenario = with_density(scenario, random) if dense else scenario
+    components = {  # So a reader's checkpoint is often ahead of its source's.
+        name: replace(spec, checkpoint_every=random.choice([0, 2, 3, 12]))
+        for name, spec in scenario.run.components.items()
+    }
+    scenario.run = replace(scenario.run, components=components, durability="auto", lost=60.0)
+    scenario.differing, scenario.one_machine = True, False
+    return World(scenario, seed, trace).play(lambda world: UncleanNemesis(world).run(harsh))
+
+
+class UncleanNemesis(Nemesis):
+    def __init__(self, world):
+        super().__init__(world)
+        self._moments = self._moments + _MOMENTS * 3
+        self._kinds += [self._end_job] * len(self._kinds)
+
+    def _end_job(self, _):
+        world, random = self._world, self._random
+        if world.rotted:  # That would be two faults, and could leave one copy.
+            return
+        crashed = random.sample(world.names, random.choice([1, 1, 2, len(world.names)]))
+        bad_disk = (crashed[0], self._disk()) if world.calm and random.random() < 0.5 else None
+        faults.end_uncleanly(world, crashed, random.choice([0, 0, 0.1, 3]), bad_disk)
