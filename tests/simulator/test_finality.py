@@ -154,3 +154,46 @@ def test_slow_disks_are_waited_for_past_lost_and_are_named():
         assert world.clock.now - began > world.scenario.run.stalled
 
     play(story, "detach")
+
+
+def start_brokers_after_a_power_cut(world, old_content):
+    """The ocean's near disk is lost. The far one is set back to this content, if any is given."""
+    far = far_holder(world)
+    faults._end_generation(world, spare_ranks=False)
+    world.disks[HOME].become("empty")
+    if old_content is not None:
+        world.disks[far].content = old_content
+    for name in world.names:
+        world.start_broker(name)
+    expect(world.whole)
+
+
+@pytest.mark.parametrize("call", FINAL_CALLS)
+def test_disks_that_have_gone_back_past_it_demand_a_rewind(call):
+    def story(world, ocean, air):
+        earlier = dict(world.disks[far_holder(world)].content)
+        result(air.begin(FINAL_CALLS[call]))
+        start_brokers_after_a_power_cut(world, earlier)
+        refusal = world.records("run").run.refusal(2)
+        assert refusal.kind == "ConfigError" and "`gridlink rewind`" in refusal.text
+        admin.rewind(world.folder, 0)
+        expect(lambda: world.placements()[HOME].complete_in == 3)
+        assert not world.records("run").run.refusal(3)
+        result(joined(world, OCEAN).put(0, varying=True))
+
+    play(story, call)
+
+
+def test_an_unclean_start_says_where_each_output_goes_on(caplog):
+    def story(world, ocean, air):
+        assert admin.status(world.folder).resumed == {}
+        air.close()
+        result(ocean.put(STEPS, STEPS + 1))
+        start_brokers_after_a_power_cut(world, None)
+        assert admin.status(world.folder).resumed == {"ocean.out": STEPS}
+        assert f"go on with ocean.out at t={STEPS}." in caplog.text
+        faults.down_and_up(world, 1)
+        expect(lambda: all(each.complete_in == 3 for each in world.placements().values()))
+        assert admin.status(world.folder).resumed == {}
+
+    play(story)

@@ -33,7 +33,7 @@ def test_they_break_no_promise(seed):
 @pytest.mark.parametrize("mutation", [checkpoints_wait_for_no_source, closes_wait_for_no_disk])
 def test_they_find_a_missing_rule(mutation, monkeypatch):
     mutation(monkeypatch)
-    with pytest.raises(Breach, match="^(lost|replaced|wrong)"):
+    with pytest.raises(Breach, match=r"^(lost|replaced|wrong)"):
         for seed in range(200):
             unclean.simulate(seed)
 

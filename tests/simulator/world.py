@@ -229,7 +229,7 @@ class World:
         if isinstance(error, errors.ConfigError) and "free disk" in str(error):
             self.beyond |= "full" in self.faults  # as the registration was sealed
             return self.beyond
-        if "damaged" in str(error):
+        if "damaged" in str(error) or "last synced steps" in str(error):
             return self.beyond
         if isinstance(error, errors.RunStopped | errors.DataLost):
             return self.beyond or (0 < self.fenced >= rank.generation)

@@ -4,7 +4,8 @@ A checkpoint is recorded, and a rank's `detach` or `close` goes on, only once tw
 puts that the rank has made and read. Otherwise a power cut could take a step that the rank has
 built on, and its replay could differ with nobody left to notice. `protocol/final.m` is the model.
 
-Nothing here is stored. A broker repeats its unanswered requests to a new coordinator.
+How far each shard was synced is recorded, so that disks which have gone back further are noticed.
+The requests are not: a broker repeats them to a new coordinator.
 """
 
 from collections.abc import Callable
@@ -14,13 +15,16 @@ from typing import NamedTuple
 from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
 from gridlink.wire.env import Peer
-from gridlink.wire.records import Placement, not_back
+from gridlink.wire.records import LogIndex, Placement, not_back
 from gridlink.wire.report import Failure
 
 Request = m.CommitCheckpoint | m.AwaitDisks
 _NOTICE_TICKS = 10
+_Synced = dict[str, tuple[int, LogIndex]]
+"""By shard: a history of the run, and the last write that anything final in it rests on."""
 
 
 class _Topic(NamedTuple):
@@ -55,8 +59,15 @@ class _Round:
 
 
 class Finality:
-    def __init__(self, view: ClusterMetadata, brokers: Membership, registry: RankRegistry) -> None:
-        self._view, self._brokers, self._registry = view, brokers, registry
+    def __init__(
+        self,
+        view: ClusterMetadata,
+        records: WriteBatcher,
+        brokers: Membership,
+        registry: RankRegistry,
+    ) -> None:
+        self._view, self._records, self._brokers, self._registry = view, records, brokers, registry
+        self._synced: _Synced = records.load("synced/", _Synced).get("all", {})
         self._waits: dict[_Wait, None] = {}
         self._queued: dict[_Topic, list[_Wait]] = {}
         self._rounds: dict[_Topic, _Round] = {}
@@ -87,11 +98,29 @@ class Finality:
         topic, placement = self._topics.get(answer.number), self._view.serving(answer.shard)
         if not (topic and placement and placement.epoch == answer.epoch):
             return
+        synced = self._view.run.history, answer.log_index
+        if synced > self._synced.get(answer.shard, (0, (0, 0))):
+            self._synced[answer.shard] = synced
+            self._records.write("synced/all", self._synced)
         if not topic.own_shard:  # Otherwise some of the shard's ranks may have yet to join.
             for output, time in answer.reached.items():
                 self._reached[self._view.run.fence, answer.shard, output] = time
         self._rounds[topic].before.pop(answer.shard, None)
         self._advance(topic)
+
+    def why_rewind(self, new: Placement) -> str:
+        """Why the run must go back to a cut, if the shard's next epoch lacks what was synced."""
+        history, synced = self._synced.get(new.shard, (0, (0, 0)))
+        if new.start != "rollback" or not new.source or history != self._view.run.history:
+            return ""
+        disk = self._brokers.by_name[new.source.name].disks.get(new.shard)
+        if (disk.log_index if disk else (0, 0)) >= synced:
+            return ""
+        return (
+            f"no disk that is left has the last synced steps of the ranks on {new.shard}, and a "
+            "checkpoint, a detach or a close rests on those. Go back to a cut with "
+            "`gridlink rewind`."
+        )
 
     def tick(self) -> None:
         for topic in list(self._rounds):

@@ -134,6 +134,8 @@ class Status(Struct, kw_only=True):
     generation: int = 0
     rewinds: tuple[int, ...] = ()
     """The cut of each rewind that the run has had, in order."""
+    resumed: dict[str, int] = {}
+    """If this job follows an unclean end: by "component.output", the first put that it lacked."""
     causes: list[Cause] = []
     """The gravest first."""
     components: list[ComponentStatus] = []

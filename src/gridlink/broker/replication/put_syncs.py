@@ -19,8 +19,10 @@ class PutSyncs:
     def __init__(self, epoch: ShardEpoch, take_commits: Callable[[], None]) -> None:
         self._epoch, self._take_commits = epoch, take_commits
         self._saved: Extents = {}
+        self._log_index = 0, 0
+        """Of the last entry that added to those."""
         self._coming: Extents = {}
-        """The same, once the writes that are under way have ended."""
+        """What is saved once the writes that are under way have ended."""
         self._waiting: list[tuple[Extents, Callable[[], object]]] = []
         self._request: tuple[m.Sync, Extents] | None = None
         """The one that is under way, and what it covers."""
@@ -60,7 +62,9 @@ class PutSyncs:
         _raise(self._coming, covered)
 
         def safe() -> None:
-            _raise(self._saved, covered)
+            if covered:
+                _raise(self._saved, covered)
+                self._log_index = entry.epoch, entry.number
             if is_answer and self._request is request:
                 self._request = None
             self.review()
@@ -115,7 +119,8 @@ class PutSyncs:
             for key, _ in self._streams():
                 if (name := f"{key[0]}.{key[2]}") in request.before:
                     reached[name] = min(self.saved(*key), reached.get(name, m.ANY))
-            peer.send(m.PutsSynced(request.shard, request.epoch, request.number, reached))
+            asked = request.shard, request.epoch, request.number
+            peer.send(m.PutsSynced(*asked, reached, self._log_index))
 
         self.after(request.before, answer)
 

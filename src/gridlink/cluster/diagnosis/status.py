@@ -6,6 +6,7 @@ from gridlink.cluster.generations import awaited
 from gridlink.cluster.membership import BrokerRecord, Membership, natural_order
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.cluster.resuming import resumed
 from gridlink.config.coupling import Coupling
 from gridlink.config.times.periods import count_due
 from gridlink.wire.report import SUSPENDED, Health, ProgressSummary, RankReport
@@ -29,7 +30,7 @@ def overview(
     causes: list[Cause],
 ) -> Status:
     status = Status(run=view.spec.name, generation=view.run.generation, causes=causes)
-    status.rewinds = view.run.rewinds
+    status.rewinds, status.resumed = view.run.rewinds, resumed(view)
     names = sorted(brokers.known, key=natural_order)
     status.brokers = [_broker(brokers, name, name == coordinator) for name in names]
     absent = set(awaited(view, brokers))

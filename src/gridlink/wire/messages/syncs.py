@@ -1,6 +1,7 @@
 """About getting a shard's puts onto both of its holders' disks."""
 
 from gridlink.wire.messages.base import Message, ToShard
+from gridlink.wire.records import LogIndex
 
 
 class SyncPuts(ToShard):
@@ -17,6 +18,8 @@ class PutsSynced(Message):
     number: int
     reached: dict[str, int]
     """By the same outputs, the first put of any rank that a disk may lack."""
+    log_index: LogIndex
+    """A state on disk that is this new has those puts."""
 
 
 class Sync(ToShard):
