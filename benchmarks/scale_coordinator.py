@@ -183,7 +183,7 @@ class Broker:
                 self.tell(m.WaitReport(message.round, _HEALTH, ranks, []), 0.1)
             elif isinstance(message, m.SyncPuts):
                 asked = message.shard, message.epoch, message.number
-                self.tell(m.PutsSynced(*asked, message.before), 0.01)
+                self.tell(m.PutsSynced(*asked, message.before, (message.epoch, 1)), 0.01)
             elif isinstance(message, m.Update):
                 self._update(*_digest(message.records))
                 if body and body.digest not in _digests:

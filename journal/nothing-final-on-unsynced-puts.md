@@ -41,7 +41,17 @@ Now only a close during an exception skips it.
 
 An exit needs no wait of its own. A power cut already voids every exit of that job, but for a rank whose detach is final, and a job gives 0 only after its stop.
 
+## Disks that have gone back
+
+If one disk is lost and the other is an earlier copy, what is left looks like an earlier power cut. The first idea was to compare each reader's checkpoint
+with where its sources go on. That is an inference, and it has false alarms: a producer rank that nobody reads may lag, and a folder of 0.7.0 has
+such checkpoints by right. It also says nothing of detaches and closes.
+
+So the coordinator records the log index of each sync that it has relied on, before it answers. A shard that starts behind that index demands a rewind.
+A loss of later puts stays unseen, except by [horizons](../protocol/README.md#power-cuts). So each unclean start says where every output goes on.
+
 ## Checked
 
 - `protocol/final.m`: four configurations hold, in 13 million states, and ten variants fail. One variant first held, since the model's referee used the same wrong bound.
 - `tests/simulator/test_finality.py` loses each holder, the coordinator and the connection during a sync.
+- `python -m tests.simulator --unclean` ends jobs with one, two or all machines. Its referee knows which puts are final, and finds either wait's removal within a few seeds.

@@ -244,6 +244,16 @@ def test_after_a_power_cut_even_the_ranks_that_had_finished_start_again(recover_
     assert (world.launcher.status, restarted(world)) == (0, {"ocean", "air", "archive"})
 
 
+def test_after_a_power_cut_the_launcher_says_once_where_the_outputs_go_on(caplog):
+    def story(world):
+        after(world, OTHER, "put", 6)
+        faults.power_cut(world, 1, spare_ranks=True)
+
+    assert job(story).launcher.status == 0
+    (line,) = (r.message for r in caplog.records if "go on with" in r.message and "loop" in r.name)
+    assert "ocean.out at t=" in line and "air.out at t=" in line
+
+
 @pytest.mark.parametrize("first", range(0, 30, 10))
 def test_random_faults_break_no_promise(first):
     """See one with: python -m tests.simulator --first SEED --trace --launched"""

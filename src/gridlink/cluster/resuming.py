@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping
 from msgspec.structs import replace
 
 from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.rewinding import time_text
 from gridlink.wire import messages as m
 from gridlink.wire.records import Placement, RunRecord
 
@@ -39,5 +40,5 @@ def resumed(view: ClusterMetadata) -> dict[str, int]:
 
 
 def say_resumed(times: Mapping[str, int]) -> str:
-    outputs = ", ".join(f"{key} at t={time}" for key, time in times.items())
+    outputs = ", ".join(f"{key} at {time_text(time)}" for key, time in times.items())
     return f"The brokers did not stop cleanly. The saved steps go on with {outputs}."

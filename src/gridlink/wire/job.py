@@ -136,6 +136,8 @@ class JobRecord(Struct, kw_only=True):
     history: int = 0
     restarts: dict[str, int] = {}
     """Of a share: each component's count of restarts, as far as its tasks have followed them."""
+    resumed_in: int = 0
+    """The last generation for which it has said where the outputs go on."""
     heirs: dict[str, str] = {}
     """By machine, where its ranks go when they next start."""
     broker_moves: dict[str, BrokerMove] = {}

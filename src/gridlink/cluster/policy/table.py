@@ -6,6 +6,7 @@ from itertools import groupby
 from gridlink.cluster.policy import exits, failures, machines, stragglers
 from gridlink.cluster.policy.facts import Facts
 from gridlink.cluster.policy.turn import Act, Turn
+from gridlink.cluster.resuming import resumed, say_resumed
 from gridlink.cluster.rewinding import time_text
 from gridlink.wire.job import FAILED, NEXT_JOB, ComponentTries, JobRecord, Report, TaskRecord
 from gridlink.wire.records import POWER_CUT
@@ -83,6 +84,14 @@ def follow_restarts(turn: Turn) -> None:
             turn.say(f"Restarting {name}, whose ranks on another machine start again.")
             turn.stop(turn.tasks_of(name))
             turn.go_back(turn.run.components[name].restarts_at_cut)
+
+
+def tell_where_outputs_resume(turn: Turn) -> None:
+    """Once after each unclean end, when every shard is back."""
+    view = turn.facts.view
+    if turn.record.resumed_in < view.run.generation and (times := resumed(view)):
+        turn.record.resumed_in = view.run.generation
+        turn.say(say_resumed(times))
 
 
 def follow_checkpoints(turn: Turn) -> None:
@@ -163,6 +172,7 @@ def start_pending(turn: Turn) -> None:
 RULES: tuple[Callable[[Turn], None], ...] = (
     follow_fence,
     follow_restarts,
+    tell_where_outputs_resume,
     follow_checkpoints,
     machines.mind_machines,
     recall_misled_readers,
