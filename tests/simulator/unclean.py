@@ -1,6 +1,7 @@
 """Jobs that end with no stop, as one, two or all of their machines lose power.
 
 No model restarts to the same bits, so a lost step that anything final rests on is noticed.
+The referees of `tracing` judge the readers' marks and refusals.
 """
 
 from random import Random
@@ -8,10 +9,9 @@ from random import Random
 from msgspec.structs import replace
 
 from gridlink.wire import messages as m
-from tests.simulator import faults
-from tests.simulator.nemesis import Nemesis, scenario_of
+from tests.simulator import faults, tracing
+from tests.simulator.nemesis import scenario_of
 from tests.simulator.scenario import with_density
-from tests.simulator.world import World
 
 _MOMENTS = [
     (m.SyncPuts, m.Sync, m.Synced, m.PutsSynced),
@@ -27,11 +27,14 @@ def simulate(seed, trace=None, harsh=False, dense=False):
         for name, spec in scenario.run.components.items()
     }
     scenario.run = replace(scenario.run, components=components, durability="auto", lost=60.0)
-    scenario.differing, scenario.one_machine = True, False
-    return World(scenario, seed, trace).play(lambda world: UncleanNemesis(world).run(harsh))
+    scenario.traces, scenario.one_machine, scenario.differing = True, False, True
+    for name in components:
+        tracing.give(scenario, name, random.choice(["fail", "fail", "prevent", "accept"]))
+    world = tracing.world_of(scenario, seed, trace)
+    return world.play(lambda world: UncleanNemesis(world).run(harsh))
 
 
-class UncleanNemesis(Nemesis):
+class UncleanNemesis(tracing.TracingNemesis):
     def __init__(self, world):
         super().__init__(world)
         self._moments = self._moments + _MOMENTS * 3
