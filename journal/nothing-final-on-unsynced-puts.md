@@ -52,6 +52,6 @@ A loss of later puts stays unseen, except by [horizons](../protocol/README.md#po
 
 ## Checked
 
-- `protocol/final.m`: four configurations hold, in 13 million states, and ten variants fail. One variant first held, since the model's referee used the same wrong bound.
+- `protocol/final.m`: four configurations hold, in 14 million states, and ten variants fail. One variant first held, since the model's referee used the same wrong bound.
 - `tests/simulator/test_finality.py` loses each holder, the coordinator and the connection during a sync.
 - `python -m tests.simulator --unclean` ends jobs with one, two or all machines. Its referee knows which puts are final, and finds either wait's removal within a few seeds.

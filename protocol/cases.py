@@ -366,7 +366,7 @@ CASES = [
     flaw("final", "counted_at_near", LOST),
     flaw("final", "sync_awaits_puts", STUCK),
     flaw("final", "answer_after_cut", TWO_VERSIONS),
-    flaw("final", "checkpoint_unjudged", LOST, "OLD_DISKS=true"),
+    flaw("final", "old_disk_passes", LOST, "OLD_DISKS=true"),
     # The rules of journal/rings.md, which are not built.
     Case("unsynced", "rings", "STEPS=3 SLOTS=2"),
     Case("unsynced", "rings_with_faults", "MOVES=true STALLS=true EVICTIONS=true STEPS=2 SLOTS=1"),

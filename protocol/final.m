@@ -5,7 +5,7 @@
 type
   Flaw: enum {
     none, checkpoint_at_once, detach_unsynced, finished_at_once, own_puts_unsynced, one_disk_syncs,
-    counted_at_near, window_begun, sync_awaits_puts, answer_after_cut, checkpoint_unjudged };
+    counted_at_near, window_begun, sync_awaits_puts, answer_after_cut, old_disk_passes };
 
 const
   FLAW: none; STEPS: 4; WINDOW: 2; LAG: 0; BEHIND: 2; CUTS: 1;
@@ -18,6 +18,7 @@ type
   Shard: record
     bits: array [Step] of Bits; next: Time;
     disk: array [Holder] of Time;            -- the first put that each lacks
+    relied: Time;                            -- The coordinator has recorded that something rests on these.
     saved, covered: Time;                    -- as near knows it, and once the sync under way has ended
     sync: enum { IDLE, ASKED, AT_FAR, AT_BOTH };
   end;
@@ -68,10 +69,6 @@ function is_answered(c: Model): boolean; begin
   return forall s: Model do rank[c].wants[s] <= shard[s].saved end;
 end;
 
-function beyond_its_source(c: Model): boolean; begin
-  return rank[c].checkpoint > shard[c].next | puts_before(c, rank[c].checkpoint) > shard[1 - c].next;
-end;
-
 startstate begin clear shard; clear rank; cuts := 0; refused := false; done := false; end;
 
 ruleset c: Model do alias r: rank[c]; own: shard[c]; source: shard[1 - c] do
@@ -110,6 +107,7 @@ ruleset c: Model do alias r: rank[c]; own: shard[c]; source: shard[1 - c] do
 
   rule "the call is answered" (r.call = CHECKPOINT | r.call = DETACH | r.call = CLOSE) & is_answered(c)
   ==> begin
+    for s: Model do if OLD_DISKS & r.wants[s] > shard[s].relied then shard[s].relied := r.wants[s]; end; end;
     if r.call = CHECKPOINT then r.checkpoint := r.time; end;
     r.detached := r.detached | r.call = DETACH;
     r.call := r.call = CLOSE ? FINISHED : PUTS; clear r.wants;
@@ -159,21 +157,16 @@ ruleset h0: Holder; h1: Holder; old: Time do
         for s: Step do if s >= puts_before(c, r.checkpoint) then r.has[s] := 0; end; end;
       end;
     end; end;
-    refused := FLAW != checkpoint_unjudged & FLAW != answer_after_cut & OLD_DISKS
-      & exists c: Model do beyond_its_source(c) end;
+    refused := FLAW != old_disk_passes & exists c: Model do shard[c].next < shard[c].relied end;
   end;
 end;
 
--- With old disks, a rank that has left may have read a lost step, which nothing shows.
 invariant "a step has two versions" refused | forall c: Model do forall s: Step do
   rank[c].has[s] = 0 | shard[1 - c].bits[s] = 0 | rank[c].has[s] = shard[1 - c].bits[s]
-  | (OLD_DISKS & (rank[c].detached | rank[c].call = FINISHED))
 end end;
 
 invariant "a finished rank's put is lost"
-  OLD_DISKS | forall c: Model do rank[c].call = FINISHED -> shard[c].next = STEPS end;
+  refused | forall c: Model do rank[c].call = FINISHED -> shard[c].next = STEPS end;
 
-rule "the run is over"
-  refused | (forall c: Model do rank[c].call = FINISHED end)
-  | (OLD_DISKS & rank[0].call = FINISHED & shard[0].next < STEPS)
+rule "the run is over" refused | forall c: Model do rank[c].call = FINISHED end
 ==> begin done := !done; end;
