@@ -1,6 +1,7 @@
 # Ring files: writing a put in a job without a sync
 
-**State.** Designed and model-checked, and tried once as a rough patch. None of it is in the product, which still syncs every put in a job.
+**State.** None of this is in the product, which still syncs every put in a job. Rings are designed and model-checked, and were tried as a rough patch.
+A simpler form, [logs of puts](#a-simpler-form-logs-of-puts), works from end to end in [a patch](paths/put-logs.patch). **Begin there.**
 
 **Problem.** A scheduler kills all of a job's processes when its first node fails, so two copies in memory are lost together. 0.7.0 therefore syncs each put
 on two disks, and the whole job's step takes 5.5 times YAC's. But a job's end kills processes, and not kernels. A put that two machines have *written* outlives
@@ -113,7 +114,51 @@ block on a file system, and there would be one kind of writer. But all of a mach
 `takeover.py` must link rings and bases too, though they are not only appended to. That is safe only because of rule 7. `launch/edits/stored_run.py`, `rewind` and `adopt` read a stopped
 folder's shards without a broker, so they need the same recovery, or must demand a start first.
 
-## The order of work
+## A simpler form: logs of puts
+
+Most of the rules above exist because a ring overwrites. [`paths/put-logs.patch`](paths/put-logs.patch) appends instead, and takes [rule 33's sync](nothing-final-on-unsynced-puts.md) as its base.
+
+| | Rings | Logs of puts |
+| --- | --- | --- |
+| The base | A new kind of file | The shard's own log. Near asks for a sync every dozen steps, and no put waits for it |
+| Freeing room | Credit for each slot, and a size from the plan | A file is removed once the sync after it is on both disks |
+| Pieces that a checkpoint keeps | Spilled before they are overwritten | Written by that same sync |
+| A failover | The next epoch records where the rings end | An epoch begins with both snapshots on disk, as in a job today. Only its own files count |
+| A takeover | Safe only because each piece is checked twice | The files are only appended to, like all that `takeover.py` links |
+| The next start | Each holder recovers, and streams are chosen | The joiner lists its puts in `GetSnapshot`. The source applies both lists, and asks for the pieces that it lacks |
+| A copy | Into cached pages | Into new pages, at three to four times the cost. Renaming a spent file for reuse would remove that |
+
+In the patch every put of such a shard goes by the log, and both holders' Python hands it to a disk thread. That path is needed in any case, for replays and for ranks with no segment.
+
+In a job with `lost_reads = "accept"` and no checkpoints, timed in turns on 32 cores. Each figure is the median of three runs, with their range, in ms:
+
+| | `whole_job --steps 48`, a step | The brokers' processor time | The ranks' | `exchange small`, p50 |
+| --- | --- | --- | --- | --- |
+| Every put and get synced | 476 (456 to 490) | 5,725 | 2,762 | 49 (42 to 49) |
+| Logs of puts, all by Python | 185 (142 to 205) | 2,299 | 1,615 | 17 (15 to 17) |
+
+That is 0.39 of the synced step, where the aim is 0.25, and 0.35 of the small exchange, where it is 0.15. The gain includes the gets, which no longer sync and are native.
+The host held the processors back badly in three of the six runs, but not in the patch's slowest. The background syncs were not timed apart, and may be the cause of its spread.
+
+**Checked.** `--unclean` runs its odd seeds in a job, and its referee then lets one machine's crash take no put, and refuse no reader. Fifty such seeds found nothing, and
+`tests/simulator/test_put_logs.py` in the patch scripts each holder's crash and a failed write.
+With real processes, 130 steps were killed with SIGKILL, and one broker's logs of puts were removed. Every put was there, and a mean of 48 steps was whole, whichever of three brokers it was.
+
+**What that run found.** The readers went on five to nine marked reads early, since their cursors on disk were as old as the last sync. The patch now moves a cursor up to its exact horizon,
+and one read is marked. A reader with `lost_reads = "accept"` has no exact horizon, so it still repeats up to two dozen reads, all marked.
+
+**Left to do,** before it may be the default in a job:
+
+1. The native path. Far's `land` and the rank's `make_put` each get a writer thread, as in the table above. A record could then be the put's frame as it was sent.
+   Each writer has files of its own, and near removes a rank's by `PutSyncs.saved`.
+2. The next start must wait for both holders, as a synced shard's does. Today a shard in memory goes on without an absent holder after `lost`, which here may be the one that did not crash.
+   `Placement.synced` is read in 16 places that need this thought, among them the Slurm policy's `loses_nothing`.
+3. A job's end now fences its ranks, and readers of 0.7.0's folders, `rewind` and the edits see only the synced state. Tests that set a job's variables expect a synced shard. None of them was run.
+4. Recovery holds all logged pieces in memory. `plan` does not count the files, and `down` leaves the last ones.
+5. A write that stalls is not reported to the ranks. An evicted machine's errors reach a holder only at its next write.
+6. `protocol/unsynced.m` has rings. Give it appends and removals first.
+
+## The order of work for rings
 
 1. `wire/ring.py`, the recovery as a pure function, and a test that tears the files at random.
 2. Rings in the simulator. Its disk already loses any subset of unsynced blocks, and `--unclean` kills a job with one, two or all machines. It needs an unsynced write, and a
