@@ -8,7 +8,30 @@ promises are the same, byte for byte, so no model of the protocol changed. `Usua
 
 ## What it gains
 
-The benchmarks are still to be run.
+The whole job under `recover = "together"`, with 977 ranks on 32 idle cores. The two commits took turns. Times are in ms for a step.
+The later one also has horizons in place of digests.
+
+| Case | Measure | Before | After |
+| --- | --- | --- | --- |
+| Bundles, 16 ranks to a broker | Step | 67.4, 64.3, 63.5 | 53.4, 52.4, 54.5 |
+| | Ranks' processor time | 1194, 1174, 1108 | 845, 830, 813 |
+| | Native calls, of about 2,880 | 0 | 2836, 2834, 2820 |
+| The same with `--accept`, outside a job | Step | Not timed | 51.5, 49.5, 50.1 |
+| **Packets, 128 ranks to a broker** | Step | 80.9, 81.1, 78.8 | **375, 450, 411** |
+| | Brokers' processor time | 722, 775, 717 | 2105, 1878, 1646 |
+
+Each part alone was measured on an eighth of the job, on four cores of a busy host. So these are the ranks' processor times, and not steps.
+
+| Ranks' calls | Bundles | Packets |
+| --- | --- | --- |
+| 0.7.0, with `UsualGet` | 143, 131 | 225, 202 |
+| All general, with no `UsualGet` | 171, 151 | |
+| Native puts, general gets | 153, 155 | |
+| Native gets, general puts | 123, 117 | |
+| Both native | 85, 80 | 116, 104 |
+
+Either kind alone gains far less than half. A call that Python serves brings its code back into the cache, and revokes and grants the plans.
+For the same reason a get that no plan serves costs about 0.1 ms more than `UsualGet` did.
 
 ## Who has the rank's state
 

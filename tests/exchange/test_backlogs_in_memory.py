@@ -23,7 +23,7 @@ def test_a_slow_consumer_leaves_its_backlog_with_the_brokers(story):
     (lane,) = air._inputs["ocean"]._direct._routes.values()
 
     def has_heard_of(t):
-        with ocean._lock, air._lock:
+        with ocean._turns, air._turns:
             ocean._poller.wait(0), air._poller.wait(0)
             return lane.next == t + 10
 

@@ -82,7 +82,7 @@ class Exchange:
 
     def look(self):
         for link in self.air, self.ocean:
-            with link._lock:
+            with link._turns:
                 link._poller.wait(0)
         return True
 
@@ -115,13 +115,13 @@ def test_long_packets_on_one_connection_all_come_and_take_few_files(story, share
 def test_a_lane_ends_alone_and_a_broken_connection_is_made_again(story, shared):
     exchange = Exchange(story(run_file(3)), 3)
     exchange.connect(3)
-    with exchange.air._lock:
+    with exchange.air._turns:
         exchange.sources[0]._forget_schedule()
     wait_until(lambda: exchange.routes() == 2)
     exchange.step(awaits=[1, 2])
     exchange.connect(3)
     exchange.step(awaits=range(3))
-    with exchange.ocean._lock:
+    with exchange.ocean._turns:
         sender = exchange.ocean._outputs["o0"]._sender
         sender.receive(sender.routes["o0"][0].connection, None, None)
     assert exchange.routes() == 0
