@@ -258,3 +258,12 @@ def test_disks_that_have_room_again_catch_up(saved):
     exchange(ocean, air, 40)
     mend(run)
     wait_until(lambda: all(horizon(run, name) == 40 for name in run.holders("air")))
+
+
+@pytest.mark.parametrize("holder", [0, 1], ids=["near is stuck", "far is stuck"])
+def test_a_stuck_disk_beside_a_full_one_hides_no_read(saved, holder):
+    run, ocean, air = saved()
+    holders = run.holders("air")
+    spoil(run, "stuck", holders[holder]), spoil(run, "full", holders[1 - holder])
+    exchange(ocean, air, 40)
+    assert_one_version(run, [ocean, air])
