@@ -81,6 +81,10 @@ class NativeSystem:
             port.sleep(left)
         return False
 
+    def is_connected(self, wire):
+        """As `poll`, for a local connection's hang-up."""
+        return bool(wire.channel.end.other.open)
+
     def receive(self, wire, room):
         """As `recv`, with None for nothing. The end of a connection is left for Python to find."""
         channel = wire.channel

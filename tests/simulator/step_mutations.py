@@ -11,6 +11,7 @@ from gridlink.broker.exchange.bundle_server import BundleServer
 from gridlink.broker.exchange.cursors import CursorReporter
 from gridlink.broker.exchange.flow_control import FlowControl
 from gridlink.broker.exchange.pins import Pins
+from gridlink.broker.exchange.read_server import ReadServer
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.replication.state_transfer import Joiner
@@ -200,9 +201,15 @@ def release_follows_the_notes(real, cursors, unread):
 
 
 @around(CursorReporter, "unread")
-def credit_ignores_the_notes(real, cursors):
+def _cursors_ignore_the_notes(real, cursors):
     with patch.object(cursors, "watched", {}):
         return real(cursors)
+
+
+def credit_ignores_the_notes(monkeypatch):
+    """In both kinds of report: each rank's cursor, and the least receipt."""
+    _cursors_ignore_the_notes(monkeypatch)
+    monkeypatch.setattr(ReadServer, "_report_least", lambda _: None)
 
 
 @around(FlowControl, "_release")

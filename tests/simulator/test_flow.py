@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
+from gridlink.broker import node
 from gridlink.broker.exchange import read_server
 from gridlink.broker.exchange.route_sender import Availability
 from gridlink.wire import messages as m
@@ -96,6 +97,23 @@ def test_a_rank_that_uses_up_its_slack_is_reported_by_itself():
         result(models.airs[1].get(time, time + 1, time + 2))
         sleep(0.1)
         assert reports[-1].unread == [time, time + 3]
+
+    with_models(script)
+
+
+def test_a_put_rings_only_if_it_is_awaited_and_no_read_waits_for_a_tick():
+    def script(world, models):
+        rings = listen(world, m.Committed)
+        for time in range(models.time, models.time + 4):
+            gets = [air.get(time) for air in models.airs]
+            for ocean in models.oceans:
+                began = world.clock.now
+                result(ocean.put(time))
+            for call in gets:
+                result(call)
+            assert world.clock.now - began < node.TICK / 2
+            sleep(1)
+        assert len(rings) == 4
 
     with_models(script)
 

@@ -77,8 +77,8 @@ def test_cursors_and_pulls_go_once_for_all_ranks_when_the_last_has_put(in_step):
 def test_a_usual_step_logs_nothing_but_receipts(in_step):
     counts = Counter(type(message) for (step, _), message in in_step(0.03) if step in STEADY)
     puts = 2 * RANKS * len(STEADY)
-    assert [counts[kind] for kind in (m.Put, m.Stored, m.Committed)] == [puts] * 3
-    assert counts[m.Bundle] == 2 * len(STEADY)
+    assert [counts[kind] for kind in (m.Put, m.Stored)] == [puts] * 2
+    assert counts[m.Committed] == counts[m.Bundle] == 2 * len(STEADY)  # The last rank rings.
     assert counts[m.ConfirmLife] == puts and counts[m.LogEntry] == counts[m.Receipts]
     assert counts[m.Receipts] <= 2 * 2 * len(STEADY)  # A tick may fall among a shard's gets.
     assert not any(counts[kind] for kind in (m.Get, m.ReadDone, m.RequestCredit, m.Timed))

@@ -66,7 +66,8 @@ static PyTypeObject TimesType = {TYPE("Times", F(in_calls), F(waited), F(ended),
 #define Self Rank
 static PyTypeObject RankType = {TYPE("Rank", F(turns), F(times), F(near), F(far), F(words), F(others), F(homes), F(system),
                                      F(ticket), F(commits), F(taken), F(freed), F(commits_word), F(freed_word),
-                                     F(throttled_word), F(pinned_word), F(commit_ring), F(freed_ring), F(slots),
+                                     F(throttled_word), F(pinned_word), F(ring_from_word), F(awaited_word),
+                                     F(commit_ring), F(freed_ring), F(slots),
                                      F(is_granted), F(needs_python))};
 #undef Self
 

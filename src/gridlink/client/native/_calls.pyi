@@ -64,6 +64,8 @@ class Rank:
     freed_word: int
     throttled_word: int
     pinned_word: int
+    ring_from_word: int
+    awaited_word: int
     commit_ring: int
     freed_ring: int
     slots: int

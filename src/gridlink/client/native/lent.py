@@ -57,4 +57,5 @@ class Rank(_calls.Rank):
         self.words, self.homes = self.segment.word_array(), self.segment.allocator.homes
         self.commits_word, self.freed_word = layout.COMMITS, layout.FREED
         self.throttled_word, self.pinned_word = layout.THROTTLED, layout.PINNED
+        self.ring_from_word, self.awaited_word = layout.RING_FROM, layout.AWAITED
         self.slots, self.commit_ring, self.freed_ring = layout.rings()

@@ -128,6 +128,14 @@ static PyObject *pack(Put *put, PyObject *piece, size_t piece_size, const char *
     return Py_XNewRef(packets);
 }
 
+/* Near finds a commit by itself, and says which it wants rung. But a put may return only while near lives,
+ * and the doorbell is what reports a closed socket. */
+static bool must_ring(Rank *rank) {
+    const bool is_wanted = rank->commits >= load_word(word_at(rank, rank->ring_from_word)) ||
+                           rank->commits == load_word(word_at(rank, rank->awaited_word));
+    return is_wanted || !is_connected(rank, rank->near);
+}
+
 /* As `RankSegment.commit`, and then the doorbell. False if near has sealed its epoch or is gone. */
 static bool commit(Put *put) {
     Rank *rank = put->rank;
@@ -137,7 +145,7 @@ static bool commit(Put *put) {
     memcpy(word_at(rank, rank->commit_ring + 4 * (rank->commits % rank->slots)), entry, sizeof entry);
     if (!MAY_STOP(rank, committing, "swap") || !swap_word(word_at(rank, rank->commits_word), rank->commits, rank->commits + 1)) return false;
     rank->commits++;
-    if (!MAY_STOP(rank, committing, "ring") || !say(rank, rank->near, put->doorbell, NULL)) return false;
+    if (!MAY_STOP(rank, committing, "ring") || (must_ring(rank) && !say(rank, rank->near, put->doorbell, NULL))) return false;
     put->is_cut_off = false, put->slot = -1, put->time += put->period;
     return MAY_STOP(rank, committing, "packets");
 }

@@ -28,7 +28,7 @@ typedef struct {
     PyArrayObject *words;
     PyObject *others, *homes, *system;
     Number ticket, commits, taken, freed;
-    Number commits_word, freed_word, throttled_word, pinned_word, commit_ring, freed_ring, slots;
+    Number commits_word, freed_word, throttled_word, pinned_word, ring_from_word, awaited_word, commit_ring, freed_ring, slots;
     char is_granted, needs_python;
 } Rank;
 

@@ -82,6 +82,12 @@ static bool say(Rank *rank, Wire *wire, PyObject *template, const Number *number
     return rank->needs_python |= !said, said;
 }
 
+/* Whether the other end of a local socket is known not to have closed. */
+static bool is_connected(Rank *rank, Wire *wire) {
+    if (is_simulated(rank)) return gave_true(PyObject_CallMethod(rank->system, "is_connected", "O", wire));
+    return !poll(&(struct pollfd){wire->descriptor, POLLRDHUP}, 1, 0);
+}
+
 static bool await_simulated(Rank *rank, Wire **wires, size_t count, short events, double seconds) {
     OWNED *awaited = PyList_New(count);
     for (size_t k = 0; awaited && k < count; k++) {
