@@ -154,6 +154,7 @@ def test_a_power_cut_passes_over_a_partial_disk_that_names_steps_which_no_disk_h
     def story(world):
         failures = listen(world, m.EpochFailed)
         with copying(world):
+            world.ranks[OCEAN].pause()  # Its next put would be synced, and reach both disks.
             (partial := world.brokers[placement(world).partial]).memory_limit = 0
             expect(lambda: partial.node.replicas[HOME].store.disk_state)
             for broker in world.brokers.values():
