@@ -247,6 +247,23 @@ def test_senseless_business_for_a_worker_harms_no_other_input(live, seed):
     live.finish()
 
 
+@pytest.mark.parametrize("cells", [None, Body.of(b"\xc1")], ids=["none", "damaged"])
+def test_a_worker_with_no_cells_does_not_cost_its_broker_a_survey(live, seed, cells):
+    placement = live.placement()
+    route = {"shard": "b0", "epoch": placement.epoch, "coupling": "stray.later"}
+    dice, pull = random.Random(seed), {"times": [0], **route}
+    for message, body in (
+        (invent(dice, m.AssignCells, ("b0",), **route), cells),
+        (invent(dice, m.PullSums, ("b0",), urgent=False, **pull), None),
+        (invent(dice, m.PullSums, ("b0",), urgent=True, **pull), None),
+    ):
+        with closing(Caller(live.run, placement.near)) as caller:
+            caller.say(message, body)
+    live.run.status()
+    assert "after its CollectWaits" not in (live.run.dir / "logs/b0.log").read_text()
+    live.finish()
+
+
 def test_senseless_business_about_one_input_harms_no_other(live, seed):
     """Tables, pulls, bundles, cursors and releases that name a coupling which exists."""
     dice = random.Random(seed)

@@ -28,6 +28,11 @@ def unpack_registrations(packed: Buffer) -> dict[int, Registration]:
     return {rank: codec.decode(text, Registration) for rank, text in encoded.items()}
 
 
+def ranks_in(packed: Buffer) -> list[int]:
+    """Whose registrations these are, without decoding them."""
+    return sorted(msgspec.msgpack.decode(packed.data, type=dict[int, msgspec.Raw]))
+
+
 def whole_grid(ranks: Sequence[Registration], name: str) -> Grid:
     if name not in ranks[0].grids:
         raise ConfigError(f"The component has not registered {grid_label(name)}.")

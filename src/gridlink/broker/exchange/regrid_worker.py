@@ -15,7 +15,7 @@ from gridlink.broker.planning.plan_loader import Loaded, PlanLoader
 from gridlink.broker.planning.registry import Registry
 from gridlink.plan import codec
 from gridlink.plan.packing import Packer
-from gridlink.plan.registration_set import unpack_registrations
+from gridlink.plan.registration_set import ranks_in
 from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.sums import offload
 from gridlink.wire import messages as m
@@ -40,6 +40,8 @@ class RegridWorker:
         self._epoch, self._registry = epoch, registry
         self._key, _, revision = topic.partition("/")
         self._revision, self._reader, self._cells = int(revision or 0), reader, cells
+        self._all_ranks = ranks_in(cells.data)
+        """Read now, so that bad cells close their sender's connection, and not a survey's."""
         self._loader: PlanLoader | None = None
         """None until this shard knows the coupling, which may be a new guest's."""
         self._schedule: ShardSchedule | None = None
@@ -92,10 +94,7 @@ class RegridWorker:
         """Once there is a plan, the producers' shards say who is awaited."""
         for time, wish in () if self._schedule else self._wishes.items():
             if wish.urgent:
-                yield WaitEdge(self._key, "get", time, self._all_ranks(), [])
-
-    def _all_ranks(self) -> list[int]:
-        return sorted(unpack_registrations(self._cells.data))
+                yield WaitEdge(self._key, "get", time, self._all_ranks, [])
 
     def _try_again(self) -> None:
         if self._loader:
@@ -152,7 +151,7 @@ class RegridWorker:
     def _fail_all(self, failure: Failure) -> None:
         self._advise(failure, None)
         for time in self._wishes:
-            self._refuse(time, self._all_ranks(), failure)
+            self._refuse(time, self._all_ranks, failure)
         self._wishes = {}
 
     def _refuse(self, time: int, ranks: list[int], failure: Failure) -> None:
