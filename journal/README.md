@@ -16,6 +16,8 @@ describes today's system.
 - [Answering ranks on native threads](native-lines.md)
 - [The rules that native lines must keep](rules-for-lines.md)
 - [Bundles on a native thread](the-courier.md)
+- [A usual put or get in one native call](native-calls.md)
+- [The brokers' side of a step: large bundles, standing pulls, and batches](the-flow-of-a-shard.md)
 - [When a cursor is sent](cursors.md)
 - [One block layout and one kernel](kernels.md)
 - [How a direction is blended](directions.md)
@@ -44,6 +46,9 @@ describes today's system.
 
 - [A holder's disk as a log](holders-log.md)
 - [Noticing another version of a step that a power cut took](digests-on-disk.md)
+- [Horizons in place of digests](horizons-in-place-of-digests.md)
+- [Nothing final rests on unsynced puts](nothing-final-on-unsynced-puts.md)
+- [Ring files: writing a put in a job without a sync](rings.md)
 - [Searching for spent files](searching-for-spent-files.md)
 - [A memory budget that follows the machine](short-memory.md)
 - [An error from the file system proves nothing](file-system-errors.md)
@@ -58,10 +63,12 @@ describes today's system.
 - [When a copy may be given up](giving-up-a-copy.md)
 - [Copying a backlog behind the puts](copying-a-backlog.md)
 - [Slow machines, and quick recovery](slow-machines.md)
+- [A shard that is chased round the cluster](a-shard-that-is-chased.md)
 - [A rank that cannot reach a holder](rank-detours.md)
 - [Jobs that lose more than one spare covers](lost-nodes.md)
 - [Recovering together](recovering-together.md)
 - [The edge of a restart](the-edge-of-a-restart.md)
+- [Three more wrong answers that nothing can tell from right use](losses-that-nothing-can-tell.md)
 - [A cut holds the puts that earlier gets need](a-cut-holds-the-puts-it-needs.md)
 - [In a run that rewinds by itself, nothing after the last cut is final](nothing-after-the-cut-is-final.md)
 
@@ -87,6 +94,8 @@ describes today's system.
 - [For durability, a scheduler's job is one machine](a-job-is-one-machine.md)
 - [A launched rank is running, finished or missing](running-finished-or-missing.md)
 - [Finished is a record](finished-is-a-record.md)
+- [One policy for supervision](one-policy.md)
+- [Slurm under the policy](slurm-under-the-policy.md)
 - [Ranks that join before their broker](ranks-before-their-broker.md)
 
 ## Schedules and scale
@@ -99,6 +108,9 @@ describes today's system.
 - [A large node plans on several cores](planning-on-many-cores.md)
 - [One rank reads a large grid, and the others map it](mapped-grids.md)
 - [A broker keeps only its own rows of a map](maps-in-batches.md)
+- [No rank or broker holds the whole grid](no-rank-holds-the-grid.md)
+- [A shard has few partners, whatever its inputs' options](few-partners.md)
+- [Work that plans repeated](work-that-plans-repeated.md)
 - [What broke on the way to a thousand brokers](scale.md)
 - [Starting and ending a thousand machines](starting-and-ending.md)
 - [Quiet machines, checkpoints and the start](quiet.md)
@@ -171,6 +183,7 @@ describes today's system.
 
 - [The simulator](simulator.md)
 - [Fuzzing](fuzzing.md)
+- [The test suite: folders, ports and time](the-test-suite.md)
 - [Checking the promises after the new step](promises.md)
 - [The promises on separate machines, and 150,000 seeds](promises-on-separate-machines.md)
 - [The full-size checks of 0.5.0](full-size-checks.md)
@@ -182,6 +195,8 @@ describes today's system.
 
 | Patch | Its entry |
 | --- | --- |
+| [a-crew-for-large-bundles](paths/a-crew-for-large-bundles.patch) | [The brokers' side of a step](the-flow-of-a-shard.md) |
+| [put-logs](paths/put-logs.patch) | [Ring files](rings.md) |
 | [a-deadlock-that-is-a-timeout](paths/a-deadlock-that-is-a-timeout.patch) | [Polls ended a healthy run with `Deadlock`](bugs/guards21-01-false-deadlock-of-polls.md) |
 | [a-failed-launch-read-from-the-log](paths/a-failed-launch-read-from-the-log.patch) | [A step that lacks a task idles its job](bugs/record4-srun-outlives-a-failed-launch.md) |
 | [a-first-start-says-so](paths/a-first-start-says-so.patch) | [New seeds began a new run beside the old one's holders](bugs/failures-07-new-run-beside-the-old.md) |

@@ -16,6 +16,7 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A first get could skip the get that was under way](a-first-get-may-skip-the-get-under-way.md)
 - [A former holder's old disk hid the digests after a power cut](a-former-holder-hid-the-digests.md)
 - [A frozen rank passed for dead after a short outage](a-frozen-rank-passed-for-dead-after-a-short-outage.md)
+- [A guest archiver gave 0 with saved reads left](a-guest-archiver-gives-0-after-a-stop.md)
 - [A get after a take-back was not synced](a-get-after-a-take-back-was-not-synced.md)
 - [A restarted rank could skip one get between puts](a-get-between-puts-could-be-skipped.md)
 - [A get spun for ever at the limit of open files](a-get-spun-at-the-limit-of-open-files.md)
