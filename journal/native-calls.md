@@ -20,6 +20,10 @@ The later one also has horizons in place of digests.
 | **Packets, 128 ranks to a broker** | Step | 80.9, 81.1, 78.8 | **375, 450, 411** |
 | | Brokers' processor time | 722, 775, 717 | 2105, 1878, 1646 |
 
+**The slow step with packets is not explained.** About 350 calls a step were Python's. A quarter of the job, on a busy host, did not show it: it took 198 with plans
+and 330 without, and the holders delivered no read to the models after step 1. Puts waited for credit both ways, so that is the first suspect. Bundles were not
+timed at 128 ranks to a broker, so the cause may lie there, and not in packets.
+
 Each part alone was measured on an eighth of the job, on four cores of a busy host. So these are the ranks' processor times, and not steps.
 
 | Ranks' calls | Bundles | Packets |
