@@ -38,8 +38,28 @@ refusal can be lost with the horizons. Now every loss since the reader's last kn
 A rewind at first looked like a reason to forget losses. It is not: the producer may replay other values and take a checkpoint while its reader
 is refused, and a rewind to that cut keeps both versions (`rewind_forgives`). So the error names the time to go back to.
 
+## What it costs
+
+Outside a job, on 32 idle cores with one local disk. Medians of three runs, with their range, in ms. No model takes checkpoints.
+Both columns have the native usual calls, so the difference is this change alone.
+
+| | With digests | With horizons |
+| --- | --- | --- |
+| `whole_job --steps 48`, all `"fail"` | 190 (173–231) | 214 (191–247) |
+| The same, all `"accept"` but the archiver, which has `"prevent"` | | 65 (53–68) |
+| `exchange small --steps 200`, p50, `"fail"` | 8.3 (7.3–8.8) | 8.5 (8.2–8.5) |
+| The same with `"accept"` | | 2.9 (2.8–3.3) |
+
+In another sandbox, the whole job took 50 ms (50–52) with `--accept`, and 53 (52–55) with `--recover together`. That is 0.94 times, and the aim was at most 1.1.
+So `"prevent"` seems to add up to 18 ms to a step, though the two were not timed in turns. These 48 steps have one read of the archiver's.
+
+**`"fail"` in every model is no faster than the digests were, and takes about four times as long as `"accept"`.** I had expected it to gain from the puts. But its sync now begins
+only when the rows have come, each get makes one more call that near's Python answers, and the get is no longer native: 960 native calls a step, against 2,830.
+Ranks and brokers each use over twice the processor time that they do with `"accept"`. Nothing was tried to lessen that. The first things to try are a native get that makes the call, and
+one answer for all of a shard's ranks. Models that take checkpoints pay none of it.
+
 ## Not done
 
 - In a job, puts are still synced, and a reader without checkpoints still has each get in its shard's log, whatever its `lost_reads`.
 - A synced shard that comes back from an old copy, which no mark shows to be old, records no loss. That is the limit in `docs/known-issues.md`.
-- A `"fail"` or `"prevent"` get takes the general path, and not the usual one. Its sync costs far more than that.
+- A `"fail"` or `"prevent"` get takes the general path, and not the usual one.
