@@ -26,7 +26,7 @@ def dies_in_the_recordings_sync(tape):
 def dies_in_the_bindings(_):
     link = joined.Joined(gridlink.join("air", rank=0, grid=GRID), 0)
     link.get("ocean", 0, [], None)
-    joined._Read = die
+    joined.id = die  # With nothing to copy, this is what delivers the frame.
     link.get("ocean", 10, [], None)
 
 
