@@ -18,8 +18,10 @@ def test_every_promise_holds_through_random_faults(chaos, seed):  # noqa: F811
     assert chaos("--seed", seed, "--faults", 6).wait() == 0
 
 
-def test_every_promise_holds_on_loopback(chaos):  # noqa: F811
+def test_every_promise_holds_on_loopback(chaos, capfd):  # noqa: F811
     assert chaos("--seed", 2, "--faults", 6, "--loopback").wait() == 0
+    native = re.search(r"(\d+) puts and (\d+) gets were native", capfd.readouterr().out)
+    assert int(native[1]) and int(native[2])
 
 
 def test_every_promise_holds_on_real_grids(chaos, real_grids):  # noqa: F811
