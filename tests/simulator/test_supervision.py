@@ -1,6 +1,8 @@
 """The coordinator's policy, one row at a time, with a launcher that only obeys."""
 
 import logging
+from math import inf
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -8,6 +10,7 @@ from msgspec.structs import replace
 from gridlink.client import admin
 from gridlink.cluster import hangs
 from gridlink.cluster.diagnosis.collector import WaitCollector
+from gridlink.cluster.diagnosis.root_cause import Findings, Root, Waiter
 from gridlink.cluster.policy import exits, failures
 from gridlink.config.spec import RunSpec
 from gridlink.launch.supervision import loop
@@ -22,14 +25,15 @@ OTHER = "ocean", 1
 STALLED, LOST = 30.0, 20.0
 
 
-def job(story, *, recover_together=False, reader_limit=0, one_machine=False, **options):
+def job(story, *, recover_together=False, limits=None, one_machine=False, **options):
     """The ocean's second rank is alone on m3. The spare is m4."""
-    archive = component(1, "ocean", produces=False, max_behind=2)
     components = {
         "ocean": component(2, "air", checkpoint_every=4, lag=1),
         "air": component(1, "ocean", checkpoint_every=4),
-        "archive": replace(archive, stalled=reader_limit) if reader_limit else archive,
+        "archive": component(1, "ocean", produces=False, max_behind=2),
     }
+    for name, limit in (limits or {}).items():
+        components[name] = replace(components[name], stalled=limit)
     homes = {OCEAN: "b0", OTHER: "b3", AIR: "b1", ARCHIVE: "b2"}
     run = RunSpec(components=components, stalled=STALLED, lost=LOST)
     scenario = Scenario(run, homes, steps=14, pace=0.02, one_machine=one_machine)
@@ -53,8 +57,8 @@ def bug(world, key, time):
     world.ailments.append(lambda rank, now: (rank.key, now) == (key, time) and crash(rank))
 
 
-def busy(world, key, seconds):
-    once(world, key, lambda _: sleep(seconds), since=6)
+def busy(world, key, seconds, since=6):
+    once(world, key, lambda _: sleep(seconds), since)
 
 
 def coordinator(world):
@@ -104,7 +108,7 @@ def test_a_slow_model_and_a_very_slow_reader_are_waited_for(key, seconds):
 
 @pytest.mark.parametrize("step", [6, 13], ids=["puts wait", "nobody waits"])
 def test_a_reader_with_a_limit_of_its_own_restarts_when_it_hangs(step):
-    world = job(lambda world: hang(world, ARCHIVE, since=step), reader_limit=10)
+    world = job(lambda world: hang(world, ARCHIVE, since=step), limits={"archive": 10})
     assert (world.launcher.status, restarted(world)) == (0, {"archive"})
 
 
@@ -112,7 +116,7 @@ def test_a_reader_that_is_always_behind_but_within_its_limit_does_not():
     def story(world):
         world.ailments.append(lambda rank, _: rank.key == ARCHIVE and sleep(7))
 
-    assert not restarted(job(story, reader_limit=10))
+    assert not restarted(job(story, limits={"archive": 10}))
 
 
 def test_a_debugger_on_one_rank_stops_the_whole_components_clock(monkeypatch):
@@ -127,6 +131,67 @@ def test_a_debugger_on_one_rank_stops_the_whole_components_clock(monkeypatch):
     monkeypatch.setattr(hangs.Hangs, "mind", mind)
     world = job(lambda world: busy(world, OTHER, 3.5 * STALLED))
     assert (world.launcher.status, restarted(world)) == (0, set())
+
+
+@pytest.mark.parametrize(("limit", "seconds"), [(4 * STALLED, 3 * STALLED), (5, STALLED - 5)])
+def test_a_start_may_take_the_longer_of_the_two_limits(limit, seconds):
+    def story(world):
+        world.ranks[OTHER].pause()
+        sleep(seconds)
+        world.ranks[OTHER].resume()
+
+    world = job(story, limits={"ocean": limit})
+    assert (world.launcher.status, restarted(world)) == (0, set())
+
+
+def wait_in_mpi(world, has_air_woken):
+    """The ocean's second rank waits for its first, and so holds up the archive."""
+    once(world, OTHER, lambda _: until(has_air_woken, 10 * STALLED, 0.1), since=6)
+
+
+def test_a_model_that_waits_in_mpi_for_a_slow_partner_is_not_hung():
+    def story(world):
+        busy(world, AIR, 3 * STALLED, since=5)
+        wait_in_mpi(world, lambda: world.clock.now > 3 * STALLED + 10)
+
+    world = job(story, limits={"air": 4 * STALLED})
+    assert (world.launcher.status, restarted(world)) == (0, set())
+
+
+def test_nor_is_one_that_waits_so_for_a_hung_partner():
+    def story(world):
+        hang(world, AIR, since=5)
+        wait_in_mpi(world, lambda: world.launcher.starts[AIR] > 1)
+
+    world = job(story)
+    assert (world.launcher.status, restarted(world)) == (0, {"air"})
+
+
+def test_a_rank_that_stays_hung_after_its_peers_wait_is_restarted():
+    def story(world):
+        busy(world, AIR, 3 * STALLED, since=5)
+        hang(world, OTHER, since=6)
+
+    world = job(story, limits={"air": 4 * STALLED})
+    assert (world.launcher.status, restarted(world)) == (0, {"ocean"})
+
+
+@pytest.mark.parametrize(
+    ("waits", "limits", "held_up"),
+    [
+        (["ab", "bc"], {}, "ab"),
+        (["ab", "ba"], {}, ""),
+        (["ab", "ba"], {"b": inf}, "a"),
+        (["ab", "bc", "cb"], {}, "a"),
+        (["ab", "bc", "ca"], {"c": 20}, "ab"),
+    ],
+)
+def test_waits_that_go_round_never_excuse_all_the_models(waits, limits, held_up):
+    """In "ab", the first rank of a waits for the second of b."""
+    ranks = {(name, 0): Mock(wait=Mock(seconds=100)) for name in "abc"}
+    roots = [Root("computing", b, 1, 0, "", waiters=[Waiter((a, 0))]) for a, b in waits]
+    limits = dict.fromkeys("abc", 10) | limits
+    assert hangs._held_up(roots, Findings(ranks, [], {}), limits) == set(held_up)
 
 
 def test_partners_get_their_error_if_the_launcher_is_gone():

@@ -4,7 +4,8 @@ By default, only one whose partners would now get `PeerStalled` does. A slow rea
 since a restart might lose the frame in its hands, unless its component has a limit of its own.
 """
 
-from collections.abc import Callable, Iterable
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Mapping
 from math import inf
 
 from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root
@@ -34,7 +35,7 @@ class Hangs:
 
     def mind(
         self,
-        roots: Iterable[Root],
+        roots: Collection[Root],
         findings: Findings,
         task_of: Callable[[Rank], TaskRecord | None],
         now: float,
@@ -45,7 +46,11 @@ class Hangs:
         """
         run, self.found, self._minded_at = self._view.spec, {}, now
         debugged = {each.component for each in findings.ranks.values() if each.reason == SUSPENDED}
-        suspects = self._suspects(roots, findings)
+        limits = {
+            name: inf if name in debugged else spec.stalled or run.stalled
+            for name, spec in run.components.items()
+        }
+        suspects, held_up = self._suspects(roots, findings), _held_up(roots, findings, limits)
         self._stood_since = {
             key: each
             for key, each in self._stood_since.items()
@@ -60,11 +65,13 @@ class Hangs:
                 continue
             position = task.start, live and (live.life, live.outputs, live.inputs)
             before, since = self._stood_since.get(key, (None, now))
-            if before != position or task.state == "pending" or self._lacks_brokers(key, findings):
+            is_excused = (live and key[0] in held_up) or self._lacks_brokers(key, findings)
+            if before != position or task.state == "pending" or is_excused:
                 since = now
             self._stood_since[key] = position, since
             idle = min(now - since, live.idle if live else inf)
-            left = ((live and spec.stalled) or run.stalled) - idle
+            own = spec.stalled or run.stalled
+            left = (own if live else max(own, run.stalled)) - idle  # A start outlasts a step.
             if left <= 0 and spec.can_restart:
                 what = "has made no call" if live else "has not joined"
                 self.found[key], left = Hang(task.start, f"{what} for {idle:.0f} s"), _SOON
@@ -99,3 +106,34 @@ class Hangs:
     def _lacks_brokers(self, key: Rank, findings: Findings) -> bool:
         shard = self._registry.ranks(key[0]).shards[key[1]]
         return shard in findings.stalled or shard in findings.unserved
+
+
+def _held_up(roots: Iterable[Root], findings: Findings, limits: Mapping[str, float]) -> set[str]:
+    """The components whose idle ranks may be in MPI, behind a peer that has long been in a call.
+
+    If such waits lead back to a component, only one with a longer limit excuses it.
+    """
+    awaited: dict[str, set[str]] = defaultdict(set)
+    long_awaited: dict[str, set[str]] = defaultdict(set)
+    for root in roots:
+        cause = findings.ranks.get((root.component, root.rank))
+        idle = cause.idle if cause and cause.away == 0 else inf
+        for key, poll in root.waiters:
+            if key[0] != root.component and key[0] in limits and root.component in limits:
+                awaited[key[0]].add(root.component)
+                wait = None if poll else findings.ranks[key].wait
+                if wait and min(wait.seconds, idle) >= limits[key[0]] / 2:
+                    long_awaited[key[0]].add(root.component)
+    return {
+        name
+        for name, firsts in long_awaited.items()
+        for other in _reached(awaited, firsts)
+        if limits[other] > limits[name] or name not in _reached(awaited, [other])
+    }
+
+
+def _reached(edges: Mapping[str, set[str]], firsts: Iterable[str]) -> list[str]:
+    found = [*firsts]
+    for name in found:
+        found += edges.get(name, set()).difference(found)
+    return found
