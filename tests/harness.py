@@ -43,12 +43,12 @@ _LINKS = WeakKeyDictionary()
 """The run of each link in this process. It is kept here, since a `Run` may be pickled."""
 
 
-def wait_until(condition, timeout=PATIENCE):
+def wait_until(condition, timeout=PATIENCE, pause=0.05):
     """The first true value of `condition()`."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):
         assert time.monotonic() < deadline, f"still false after {timeout} s"
-        time.sleep(0.05)
+        time.sleep(pause)
     return value
 
 
@@ -94,6 +94,16 @@ def family_of(pid):
                     if owner == process.pid and (other := owners.get((there, here))):
                         lines.append(f"    port {here.port} is connected to {_name(other)}")
     return "\n".join(lines)
+
+
+def _has_active_thread(pid):
+    """Whether any of its threads runs, or sleeps where a message would wake it."""
+    states = []
+    with suppress(psutil.NoSuchProcess):
+        for thread in psutil.Process(pid).threads():
+            with suppress(psutil.NoSuchProcess):
+                states.append(psutil.Process(thread.id).status())
+    return psutil.STATUS_RUNNING in states or psutil.STATUS_SLEEPING in states
 
 
 def _name(pid):
@@ -261,7 +271,9 @@ class Run:
         wait_until(lambda: not any(map(is_alive, victims)))
 
     def pause_broker(self, name):
-        self.broker_processes()[name].suspend()
+        """Stop it, and wait until no thread can answer any more. SIGSTOP alone takes a moment."""
+        (broker := self.broker_processes()[name]).suspend()
+        wait_until(lambda: not _has_active_thread(broker.pid), pause=0.001)
 
     def resume_broker(self, name):
         self.broker_processes()[name].resume()
