@@ -43,6 +43,17 @@ spawned `ocean.run_ocean`, a later test in that worker that only named `ocean` s
 pytest rewrote the assertions of all `tests/support/`, and the module's loader became one that cannot be pickled.
 The registration now lasts for one call.
 
+## A paused broker that still answered
+
+A test paused every broker, made a put, and got no `NotSaved`. SIGSTOP stops a process only once one of its threads has
+run, and on a busy machine a native thread can answer first. Since a put no longer waits for a disk, that is enough.
+Under a load of about 100, 69 of 5,127 puts were saved just after the signal. With a wait until no thread was running or asleep,
+none of 582 was. `Run.pause_broker` now waits so.
+
+The first trial of this did harm. It gave the fixture's teardown a fixed list of brokers, so the teardown killed those pids
+in an endless loop. Once psutil has seen a process gone, it signals whichever process has that pid next. For ten minutes,
+other runs on the machine lost a few young processes each time that the pids wrapped. `strays.send` guards against this, and `Process.kill` does not.
+
 ## Time
 
 The machine had a load of 60 to 85 on 32 cores throughout, so processor time is the figure to trust. The sample is

@@ -199,6 +199,12 @@ def test_a_rank_stops_anywhere_in_reading_its_packets_and(meanwhile, time):
     assert "swap" in places and ("NativeSystem" in places) == (Input.is_usual is not False)
 
 
+@pytest.mark.parametrize("meanwhile", [a_successor_joins, its_machine_dies])
+@pytest.mark.parametrize("read", [3, IN_PLACE])
+def test_so_it_may_in_one_of_its_first_reads_of_packets(meanwhile, read):
+    assert "swap" in in_a_read(meanwhile, "direct", read)
+
+
 @pytest.mark.parametrize("read", [3, IN_PLACE])
 def test_the_news_of_a_restart_comes_anywhere_in_a_native_get(read):
     in_a_read(its_neighbour_goes_back, time=read, news_is_late=False)
