@@ -75,9 +75,7 @@ def test_a_line_takes_over_a_session_and_leaves_nothing_in_it(ends, key):
     """Each frame is awaited before the next is sent, so none can be pushed through by another."""
     caller, callee = greeted(ends, Tls(key()))
     lines, passed, readable = Lines(), [], select.epoll()
-    line = lines.open(
-        None, passed.append, None, callee.number, readable.fileno(), *callee.ciphers()
-    )
+    line = lines.open(None, passed.append, callee.number, readable.fileno(), *callee.ciphers())
     threading.Thread(target=serve, args=[readable], daemon=True).start()
     try:
         for size in [0, 16_384, *range(131_030, 131_050), *range(524_245, 524_260), 1_000_001]:
