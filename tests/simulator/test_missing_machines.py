@@ -228,6 +228,19 @@ def test_a_machine_whose_broker_has_moved_is_a_spare_once_it_starts_another():
     assert (world.ranks[OCEAN].machine, world.ranks[OTHER].machine) == ("m4", "m5")
 
 
+def test_a_machine_whose_broker_has_moved_is_still_lost_if_its_ranks_cannot(monkeypatch):
+    def story(world):
+        air, world.is_doomed = worked_for(world, 1), True
+        pair = holders(world)
+        lose(world, *pair, is_unlocked=True)
+        air.resume()
+        expect(lambda: any(world.machine(f"b{each[1:]}") != each for each in pair), LOST)
+
+    monkeypatch.setattr(machines.Turn, "has_room", lambda *_: False)
+    outcome = job(story, spares=3, recover_together=True, durability="disk").launcher.outcome
+    assert outcome.status == 75 and "no other node has room for its ranks" in outcome.reason
+
+
 def test_a_rewind_does_not_wait_for_a_task_on_another_missing_machine():
     def story(world):
         air = worked_for(world, 8)

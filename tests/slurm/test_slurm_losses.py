@@ -2,14 +2,16 @@
 
 import re
 from itertools import cycle
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
+from gridlink.client import admin
 from gridlink.errors import ConfigError
 from gridlink.launch.slurm.allocation import Allocation
 from gridlink.launch.slurm.brokers import BrokerSteps
 from gridlink.launch.slurm.domains import domains_of
+from gridlink.launch.supervision.follower import Follower
 from gridlink.wire import stamp
 from gridlink.wire.folder import BrokerInfo
 from tests.harness import wait_until
@@ -218,11 +220,17 @@ def test_ranks_double_up_when_more_nodes_are_lost_than_there_are_spares(at_step_
     assert "node5 takes its place" in output(run) and "Its ranks double up on" in output(run)
 
 
-def test_the_launcher_reports_by_no_broker_that_may_be_lost():
+def test_the_launcher_reports_by_no_broker_that_may_be_lost(monkeypatch):
     first = BrokerInfo(name="b0", life=1, address="ib0:1", machine="node0")
     folder = Mock(card={"b0": first}.get)
     folder.manifest().outer_seed = "node0:1"
-    assert Allocation._via.fget(Mock(folder=folder)).address == "node0:1"
+    launcher = MagicMock(folder=folder, run=MagicMock(lost=60))
+    launcher._via = Allocation._via.fget(launcher)
+    monkeypatch.setattr(admin, "_ask", asked := Mock())
+    follower = Follower(launcher, None, 0, None)
+    follower._loop._insist = lambda question: question()
+    follower._loop._ask(Mock())
+    assert asked.call_args.args[-1].address == "node0:1"
 
 
 @pytest.mark.parametrize("ranks", [6, 4], ids=["on a shared node", "on its own node"])
