@@ -21,6 +21,7 @@ CHAOS = [
     "--behind 1 --durability disk --one-core --also down_and_redecompose foreign_disk",
     "--bulky --behind 2 --hasty --durability memory --guests",
     "--dense --durability memory",
+    "--gauge --durability memory --only power_cut power_cut_twice crash_machine kill_rank",
     f"--hasty --durability disk --only {SICK}",
     f"--hasty --durability memory --only {SICK} lasting_cut block_ranks",
     "--bulky --behind 1 --hasty --durability disk --tls --fortran ice viewer",

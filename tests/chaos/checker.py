@@ -286,6 +286,27 @@ def a_read_that_comes_again_is_marked(history):
                     made.add(call.step)
 
 
+def a_reader_of_a_lost_step_is_refused(history):
+    """Under the default `lost_reads`, no get returns once a power cut has taken a step it read."""
+    for consumer, name, use in history.inputs(guest=[False]):
+        fails = history.workload.components[consumer].lost_reads == "fail"
+        for rank, lives in enumerate(history.of(consumer) if fails else ()):
+            read = {}  # By the power cuts before them, the last put in its reads.
+            for life in lives:
+                steps = [call.step for call in life.made("get", name) if call.returned]
+                if life.birth.accepts:
+                    read.clear()
+                elif steps:
+                    cuts = life.birth.power_cuts
+                    needs = history.answers(consumer, name, life.birth.layout).needs[rank]
+                    sources = [x for needed in needs for x in history.of(use.producer)[needed]]
+                    for source, (before, last) in product(sources, read.items()):
+                        unsaved = source.join.next[OUTPUT]
+                        if before < source.birth.power_cuts <= cuts and unsaved <= last:
+                            yield f"{life} read {name} on, though {source} found {unsaved} lost"
+                    read[cuts] = max(use.window(steps[-1])[-1], read.get(cuts, 0))
+
+
 def a_replaced_life_reads_nothing(history):
     """A get that begins after a later life has joined returns no frame."""
     for lives in history.joined.values():
@@ -389,6 +410,8 @@ def _is_warranted(history, lives, life, call):
     if call.error == "EndOfStream":
         use = history.workload.components[life.birth.component].inputs.get(call.name)
         return bool(history.end and use) and use.window(call.step)[-1] >= history.end
+    if call.error == "DataLost":
+        return _may_have_read_a_lost_step(history, lives, life, call)
     if call.error == "Timeout":
         return call.timeout is not None and call.ended - call.began >= call.timeout
     during = [f for f in history.faults if f.began < call.ended < (f.settled or np.inf)]
@@ -401,6 +424,21 @@ def _is_warranted(history, lives, life, call):
         outages = [fault for fault in during if not fault.kind.startswith("abandon")]
         return any(fault.began < call.ended - lost + CLOCKS for fault in outages)
     return (call.call, call.error) == ("put", "ReplayMismatch")
+
+
+def _may_have_read_a_lost_step(history, lives, life, call):
+    """Only a power cut refuses a reader: before its first get, and for a put that it asked for."""
+    component, cuts = history.workload.components[life.birth.component], life.birth.power_cuts
+    if call.lost_from is None or history.workload.durability == "disk":
+        return False
+    use, gets = (
+        component.inputs[call.name],
+        ((x, c) for x in lives for c in x.made("get", call.name)),
+    )
+    before = [(x.birth.power_cuts, get) for x, get in gets if get.began < call.began]
+    return not any(count == cuts and get.returned for count, get in before) and any(
+        count < cuts and use.window(get.step)[-1] >= call.lost_from for count, get in before
+    )
 
 
 def _successor(lives, life):
@@ -453,6 +491,7 @@ CHECKS = [
     kept_frames_do_not_change,
     no_read_is_skipped_or_doubled,
     a_read_that_comes_again_is_marked,
+    a_reader_of_a_lost_step_is_refused,
     a_replaced_life_reads_nothing,
     replays_are_told_apart,
     puts_wait_for_slow_consumers,

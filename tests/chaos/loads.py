@@ -20,6 +20,7 @@ def add_options(parser):
     )
     add("--guests", action="store_true", help="two guests come and go")
     add("--land", action="store_true", help="two more consumers, with a rank that nobody feeds")
+    add("--gauge", action="store_true", help="one more consumer, with the default lost_reads")
     add("--behind", type=int, metavar="N", help="every input has this max_behind")
     add("--hasty", action="store_true", help="the models compute for next to no time")
     add("--durability", choices=["memory", "disk"], help="default: the seed chooses")
@@ -46,6 +47,7 @@ def chosen(options, redecomposes=False, **settings):
     load = load.redecomposable() if redecomposes else load
     load = load.with_guests() if options.guests else load
     load = load.with_land() if options.land else load
+    load = load.with_gauge() if options.gauge else load
 
     def behind(component):
         inputs = {k: replace(use, max_behind=options.behind) for k, use in component.inputs.items()}

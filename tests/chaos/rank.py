@@ -2,8 +2,10 @@
 
 import os
 import random
+import signal
 import time
 import traceback
+from contextlib import nullcontext
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -12,6 +14,7 @@ import numpy as np
 import xxhash
 
 import gridlink
+from gridlink.client.join import joining_as
 from tests.chaos import record
 from tests.chaos.fortran import FortranLink
 from tests.chaos.interrupts import Interrupts
@@ -20,6 +23,7 @@ from tests.chaos.workload import OUTPUT, PATTERNS, STEP, invalid, level_offsets,
 
 CHANGE_NOTHING = (gridlink.PeerLost, gridlink.PeerStalled, gridlink.NotSaved, gridlink.Timeout)
 """After these errors the call is tried again."""
+ACCEPTED_STEPS = 8
 
 
 class Rank:
@@ -33,6 +37,7 @@ class Rank:
         self._variant = self._chance.randrange(3) if self._component.drifts else 0
         self._progress = record.ProgressFile(records, name, rank)
         birth = Birth(name, rank, time.time(), power_cuts, self._variant, workload.layout)
+        self._accepts = birth.accepts = self._progress.now.refused
         self._file = record.begin_life(records, birth)
         self._link, self._kept = None, None
         self._despite_interrupts = Interrupts(records).despite
@@ -51,6 +56,8 @@ class Rank:
                 if step >= start + visit:
                     self._call("close", "", step, lambda _: link.close())
                     return False
+                if self._accepts and step >= start + ACCEPTED_STEPS:
+                    self._start_again(refused=False)
                 progress.now.step, progress.now.error = step, ""
                 progress.write()
                 if component.checkpoint_every and step % component.checkpoint_every == 0:
@@ -84,6 +91,10 @@ class Rank:
                 call.culprit = error.component, error.rank
                 if isinstance(error, gridlink.ReplayMismatch | gridlink.EndOfStream):
                     return None
+                if isinstance(error, gridlink.DataLost) and self._may_be_refused(kind, error):
+                    call.lost_from, call.ended = error.time // STEP, time.time()
+                    record.append(self._file, call)
+                    self._start_again(refused=True)
                 if not isinstance(error, gridlink.Timeout):
                     print(record.clock(time.time()), call.error, error, flush=True)
                     self._progress.now.error, self._progress.now.failed_at = call.error, time.time()
@@ -98,6 +109,16 @@ class Rank:
                     call.restart = self._link.restart_time // STEP
                 call.ended, call.native = time.time(), self._count_native(kind) > native_before
                 record.append(self._file, call)
+
+    def _may_be_refused(self, kind, error):
+        return (
+            kind == "get" and self._component.fails and not self._accepts and error.time is not None
+        )
+
+    def _start_again(self, refused):
+        self._progress.now.refused = refused
+        self._progress.write()
+        os.kill(os.getpid(), signal.SIGKILL)
 
     def _count_native(self, kind):
         if self._component.fortran or kind not in ("put", "get"):
@@ -117,7 +138,8 @@ class Rank:
             link = gridlink.attach(self._name, inputs, grid=grid, cells=self._cells, run=run)
             call.name = link.component
         else:
-            link = gridlink.join(self._name, self._rank, grid, self._cells, run=run)
+            with joining_as("viewer") if self._accepts else nullcontext():  # A viewer accepts.
+                link = gridlink.join(self._name, self._rank, grid, self._cells, run=run)
         self._link = link
         first = {}
         if component.produces:

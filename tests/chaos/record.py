@@ -27,6 +27,8 @@ class Birth(Struct):
     """Lives with different variants put different values."""
     layout: int = 0
     """How often the run had been redecomposed."""
+    accepts: bool = False
+    """Whether it takes `lost_reads = "accept"`, because an earlier life was refused."""
 
 
 class Seen(Struct):
@@ -60,6 +62,8 @@ class Call(Struct, omit_defaults=True):
     error: str = ""
     text: str = ""
     culprit: tuple[str | None, int | None] | None = None
+    lost_from: int | None = None
+    """The step that `DataLost` names."""
     restart: int = 0
     """`link.restart_time` afterwards, in steps."""
     next: dict[str, int] = {}
@@ -116,6 +120,7 @@ class Progress(Struct):
     error: str = ""
     failed_at: float = 0.0
     closed: bool = False
+    refused: bool = False
 
 
 def clock(moment):
@@ -162,7 +167,9 @@ class ProgressFile:
 
     def __init__(self, records: Path, component, rank):
         before = read_progress(records, component, rank)
-        self.now = Progress(os.getpid(), step=before.step, reads=before.reads)
+        self.now = Progress(
+            os.getpid(), step=before.step, reads=before.reads, refused=before.refused
+        )
         path = records / f"{component}.{rank}.progress"
         draft = path.with_suffix(f".{os.getpid()}")
         self._descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT)

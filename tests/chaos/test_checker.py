@@ -66,6 +66,7 @@ class Story:
         def get(step, start=0):
             return call("get", "sea", step, start + step + 0.5, seen=frame(step, int(step > 4)))
 
+        self.workload = WORKLOAD
         self.join = call("join", "", 0, 100, restart=4, next={OUTPUT: 5})
         self.replay = put(4, 100, error="ReplayMismatch")
         self.lost = Call("get", "sea", 5, 5.5, 20, "PeerLost", culprit=("ocean", 0))
@@ -110,9 +111,16 @@ class Story:
         count, integral = (totals := self.read(3).seen.totals)["smooth"]
         totals["smooth"] = count + cells, factor and integral * factor
 
+    def lose_a_step(self):
+        """A power cut takes step 4, which the viewer has read under the default `lost_reads`."""
+        viewer = {"viewer": replace(VIEWER, fails=True)}
+        self.workload = replace(WORKLOAD, components=WORKLOAD.components | viewer)
+        self.ocean[1].birth.power_cuts = self.viewer[1].birth.power_cuts = 1
+        self.join.next[OUTPUT] = 4
+
     def breaches(self):
         lives = {("ocean", 0): self.ocean, ("viewer", 0): self.viewer, ("probe", 0): self.probe}
-        return breaches(History(WORKLOAD, lives, self.faults, END))
+        return breaches(History(self.workload, lives, self.faults, END))
 
 
 def hidden_cell():
@@ -188,6 +196,7 @@ SPOILERS = {
             setattr(s.repeat.seen, "repeated", False),
         ),
     },
+    checker.a_reader_of_a_lost_step_is_refused: {"it reads on": Story.lose_a_step},
     checker.a_replaced_life_reads_nothing: {
         "one more get": lambda s: s.viewer[0].calls.append(call("get", "sea", 6, 106.5)),
     },
@@ -302,6 +311,16 @@ def test_only_a_reader_that_accepts_may_get_a_second_version(monkeypatch, lost_r
     story.viewer[1].birth.power_cuts, story.repeat.seen.digest = 1, "other"
     monkeypatch.setattr(Component, "lost_reads", lost_reads)
     assert (check in story.breaches()) == (lost_reads == "prevent")
+
+
+@pytest.mark.parametrize(
+    ("power_cuts", "lost_from", "is_warranted"), [(1, 4, True), (0, 4, False), (1, 6, False)]
+)
+def test_only_a_power_cut_that_took_a_read_may_refuse(power_cuts, lost_from, is_warranted):
+    (story := Story()).lose_a_step()
+    story.viewer[1].birth.power_cuts, story.repeat.lost_from = power_cuts, lost_from
+    fail(story.repeat, "DataLost")
+    assert ("errors_have_a_cause" not in story.breaches()) == is_warranted
 
 
 def test_a_record_keeps_an_unfinished_call_and_drops_a_torn_line(tmp_path):

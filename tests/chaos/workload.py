@@ -69,10 +69,14 @@ class Component:
     """It is not in the run file. It attaches, reads for a while, closes, and attaches again."""
     land: Lattice | Scrip | None = None
     """If given, the last rank has the cells that this mesh masks, so that nobody feeds it."""
+    fails: bool = False
+    """Whether it leaves `lost_reads` at its default. After `DataLost`, one short life accepts."""
 
     @property
     def lost_reads(self):
         """Without checkpoints, a reader of means prevents losses, as the archiver does."""
+        if self.fails:
+            return "fail"
         has_means = any(use.mean for use in self.inputs.values())
         return "prevent" if has_means and not (self.checkpoint_every or self.guest) else "accept"
 
@@ -163,6 +167,16 @@ class Workload:
         }
         return replace(self, components=self.components | readers)
 
+    def with_gauge(self):
+        """A reader that a power cut may refuse."""
+        inputs = {
+            "atmosphere": Input("atmosphere", max_behind=2, delivery="direct"),
+            "floes": Input("ice", every=2, lag=1, delivery="bundled"),
+            "runoff": Input("river", every=3, lag=2, mean=True),
+        }
+        gauge = Component(2, self.components["viewer"].mesh, inputs, False, fails=True)
+        return replace(self, components=self.components | {"gauge": gauge})
+
     def redecomposable(self):
         """All ranks can restart at one step, and a cell's value does not depend on its owner."""
         components = {
@@ -195,7 +209,7 @@ class Workload:
             lines += [f"[components.{name}]", f"ranks = {component.ranks}"]
             if component.checkpoint_every:
                 lines.append(f"checkpoint_every = {component.checkpoint_every * STEP}")
-            elif component.inputs:
+            elif component.inputs and not component.fails:
                 lines.append(f'lost_reads = "{component.lost_reads}"')
             if component.produces:
                 lines += [

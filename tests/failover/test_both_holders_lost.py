@@ -41,3 +41,8 @@ def test_a_reader_with_checkpoints_gets_only_the_replay_and_is_told_that_it_repe
         ocean.put("out", t, {"x": values(t) + 0.5})
         check(frame := air.get("ocean", t, timeout=PATIENCE), t + 0.5)
         assert frame.repeated
+
+
+def test_next_time_takes_a_reader_with_checkpoints_back_before_the_lost_steps(rolled_back):
+    _, air = rolled_back
+    assert air.next_time("ocean") == 20

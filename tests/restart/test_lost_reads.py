@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 import gridlink
-from tests.harness import PATIENCE, cli, wait_until
+from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.support.mishaps import cut_power
 from tests.support.restart.horizons import assert_refused, with_lost_reads
 from tests.support.restart.replays import cut_the_power, put_other_values
@@ -212,3 +212,70 @@ def test_an_unknown_choice_is_refused_before_a_guest_attaches(story):
         gridlink.attach(
             "air", {"o": {"from": "ocean.out"}}, grid=GRID, run=run.dir, lost_reads="no"
         )
+
+
+def _read_and_lose(story, reads):
+    """The air has checkpoints. The ice's close syncs its cursors, but not the ocean's puts."""
+    cuts = {"checkpoint_every": 100}
+    text = model("ocean", puts=True, **cuts) + model("air", reads=reads, **cuts)
+    run = story(text + model("ice", puts=True), brokers=4)
+    ocean, air, ice = (
+        run.link(n, broker=b) for n, b in (("ocean", "b1"), ("air", "b2"), ("ice", "b2"))
+    )
+    put(ocean, 0, 10, 20, 30)
+    while (t := air.next_time("ocean")) <= 30:
+        air.get("ocean", t, timeout=PATIENCE)
+    put(ice, 0), ice.close()
+    ocean = cut_the_power(run)
+    assert ocean.next_time("out") == 0
+    return run, ocean
+
+
+@pytest.mark.parametrize(
+    ("input", "late"),
+    [
+        ({}, 30),
+        ({"lag": 10}, 30),
+        ({"reduce": "mean", "every": 20}, 40),
+        ({"every": 5, "between": "linear"}, 20),
+    ],
+    ids=["instant", "lag", "mean", "between"],
+)
+def test_a_reader_with_checkpoints_cannot_begin_past_a_lost_step_that_it_read(story, input, late):
+    run, ocean = _read_and_lose(story, {"ocean": input | {"max_behind": 20}})
+    [put_other_values(ocean, t) for t in range(0, 50, 10)]
+    for _ in range(2):  # Nor once a life has made only some of those reads again.
+        air = run.link("air")
+        first = air.couplings["ocean"].first
+        with pytest.raises(gridlink.UsageError, match="Begin at link"):
+            air.get("ocean", late, timeout=PATIENCE)
+        assert air.next_time("ocean") == first
+        assert air.get("ocean", first, timeout=PATIENCE).repeated
+
+
+def test_a_checkpoint_past_the_lost_steps_frees_next_time(story):
+    run, ocean = _read_and_lose(story, {"ocean": {"max_behind": 20}})
+    exchange(ocean, air := run.link("air"), *range(0, 100, 10))
+    air.checkpoint(100), exchange(ocean, air, 100, 110), air.close()
+    assert run.link("air").next_time("ocean") == 120
+
+
+def test_an_archiver_with_checkpoints_replaces_the_files_of_lost_steps(story):
+    xarray, cuts = pytest.importorskip("xarray"), {"checkpoint_every": 100}
+    text = "run.start = 2000-01-01\n" + pair(cuts, cuts, max_behind=20) + model("ice", puts=True)
+    run = story(text, brokers=4)
+    ocean, ice = run.link("ocean", broker="b1"), run.link("ice", broker="b2")
+    command = gridlink_command(
+        "archive", "--component", "air", "--out", out := run.path / "archive"
+    )
+    archiver = run.start(command, broker="b2")
+    put(ocean, 0, 10, 20, 30)
+    wait_until(lambda: len(list(out.glob("*.nc"))) == 4)
+    put(ice, 0), ice.close(), archiver.kill()
+    ocean = cut_the_power(run)
+    archiver = run.start(command, broker="b2")
+    [put_other_values(ocean, t) for t in range(0, 50, 10)]
+    ocean.close()
+    assert archiver.wait() == 0, archiver.output
+    found = [xarray.load_dataset(file)["x"].min() for file in sorted(out.glob("*.nc"))]
+    assert found == pytest.approx([t + 0.5 for t in range(0, 50, 10)])

@@ -1,6 +1,6 @@
 """Finds, for a consumer rank, the first read that all its producers still keep."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from gridlink.broker.exchange.cursors import CursorReporter
 from gridlink.broker.sessions import RankSession
@@ -15,6 +15,7 @@ class _Query:
     missing: set[str] | None = None
     """The producer shards that have not answered; None until they have been asked."""
     oldest: int = 0
+    lost: set[int] = field(default_factory=set)
 
 
 class OldestReadQueries:
@@ -51,6 +52,7 @@ class OldestReadQueries:
         if query and query.missing and query.ticket == answer.ticket:
             query.missing.discard(answer.origin)
             query.oldest = max(query.oldest, answer.oldest)
+            query.lost.update(answer.lost)
             self._finish(answer.rank)
 
     def fail(self, failure: Failure) -> None:
@@ -63,4 +65,4 @@ class OldestReadQueries:
         if not self._by_rank[rank].missing:
             query = self._by_rank.pop(rank)
             if query.session.waits_on(query.ticket):
-                query.session.reply(m.OldestRead(query.ticket, query.oldest))
+                query.session.reply(m.OldestRead(query.ticket, query.oldest, sorted(query.lost)))

@@ -77,7 +77,14 @@ class ModelCursor(ReadCursor):
             in_doubt = self._served.may_be_past_early and unread == self.early
             if time > unread + self._every * in_doubt:
                 raise self.would_skip(unread)
+        self.check_losses(time)
         self.tell_receipt()
+
+    def lost_before(self, time: int) -> int | None:
+        if self.next is not None or time <= max(self.coupling.first, self._session.restart_time):
+            return None
+        _, last = self._gets.served_reads(time - self._every)
+        return self._served.lost_before(last + self._served.coupling.input.every)
 
     def begin_at(self, time: int) -> None:
         """This life's first get has taken a put."""

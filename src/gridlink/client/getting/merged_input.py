@@ -107,6 +107,8 @@ class MergedInput:
         """A part that has made a read has settled where this life begins. A guest's parts may
         begin at different times."""
         self.cursor.check_next(time)
+        for cursor in self.cursors if self.coupling.exists(time) else ():
+            cursor.check_losses(time)
         try:
             for cursor in self.cursors:
                 if cursor.next is None:

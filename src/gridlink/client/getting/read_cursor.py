@@ -64,6 +64,9 @@ class ReadCursor:
         self._begin = guest_begin or 0
         self._may_have_gaps = guest_begin is not None or joined.resumed
         """Whether reads after `unread` may have been released."""
+        self._reached = joined.reached.get(name, 0)
+        self._lost: list[int] | None = None
+        """As in `OldestRead`, once it has asked."""
         self.is_initial = True
         """This life has made no read, or only those of the `initial` file."""
         self.carrier: PendingCall[Any] | None = None
@@ -157,7 +160,30 @@ class ReadCursor:
             self._may_have_gaps and time <= self._oldest(deadline, session.poll(self._name, time))
         ):
             raise self.would_skip(self._unread)
+        self.check_losses(time)
         self.tell_receipt()
+
+    def check_losses(self, time: int) -> None:
+        if (put := self.lost_before(time)) is not None:
+            raise UsageError(
+                f"a power cut, or the loss of two brokers, took {self.coupling.producer}'s puts "
+                f"from t={put} on, and this rank may have read them. Their replay may have other "
+                f"values. Begin at link.restart_time, t={self._session.restart_time}."
+            )
+
+    def lost_before(self, time: int) -> int | None:
+        """A lost put that the rank read after its checkpoint, and would keep if it began here.
+
+        It may ask the holders, once in a life. No timeout cuts that short, or polls could fail.
+        """
+        coupling = self.coupling
+        if self.is_detached or not (self.is_initial and coupling.rereads):
+            return None
+        since = coupling.puts_before(self._session.restart_time)
+        until = coupling.puts_read_before(min(time, self._reached))
+        if until > since and self._lost is None:
+            self._oldest(inf)
+        return next((put for put in self._lost or () if since <= put < until), None)
 
     def would_skip(self, unread: int) -> UsageError:
         """The error for a first get that is past this read."""
@@ -171,7 +197,9 @@ class ReadCursor:
 
     def _oldest(self, deadline: float, poll: Poll | None = None) -> int:
         call = self._session.submit(m.GetOldestRead(self._name), m.OldestRead)
-        return max(self._begin, self._session.wait(call, deadline, poll=poll).time)
+        reply = self._session.wait(call, deadline, poll=poll)
+        self._lost = reply.lost
+        return max(self._begin, reply.time)
 
     def bound_offers(self, unmade: int) -> None:
         """The reads before this may have been got before a power cut."""
