@@ -63,3 +63,19 @@ one answer for all of a shard's ranks. Models that take checkpoints pay none of 
 - In a job, puts are still synced, and a reader without checkpoints still has each get in its shard's log, whatever its `lost_reads`.
 - A synced shard that comes back from an old copy, which no mark shows to be old, records no loss. That is the limit in `docs/known-issues.md`.
 - A `"fail"` or `"prevent"` get takes the general path, and not the usual one.
+
+## A reader with checkpoints could begin past a lost step
+
+Such a reader is never refused, because it goes back to its checkpoint. But nothing made it go back. Its cursor may outlast its sources' puts: its own
+shard lives on when another loses both holders, or was synced for another rank's close. `next_time` then gave the read after the lost steps, and the
+archiver, which begins there, kept four files of the old history beside one of the new, with no error. The digests had caught that at the producer.
+
+| Option | Why not |
+| --- | --- |
+| Have the archiver `"prevent"` even with checkpoints | It mends one program, and not a model that begins at `next_time` or at its own newest restart file |
+| Refuse it, as `"fail"` does | Its reads are still kept, so it needs no rewind |
+| Set its cursor back | Credit follows the cursor, and a cursor never goes back for a restart. A life that died while it read again would be past the loss once more |
+| **Judge where a life begins** | Chosen. It stores nothing new |
+
+A life that would begin past its checkpoint, after reads of an earlier generation, asks its sources for their losses. If one lies between the two, `next_time`
+gives the first read from `restart_time`, and a later first get raises. The next complete checkpoint ends that. Until then, a plain restart also goes back that far.

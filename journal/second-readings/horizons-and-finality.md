@@ -1,0 +1,15 @@
+# Second reading: horizons, and nothing final on unsynced puts
+
+| Change | Verdict |
+| --- | --- |
+| The referee notes a join's vouch as the join is sent | Sound. It excuses only puts before the component's complete checkpoint, which no later life repeats, so it does not matter whether that join arrives |
+| `test_both_holders_lost.py`: "a differing replay is refused" became "a reader with checkpoints gets only the replay" | Weaker than the promise, since its reader began at `restart_time` by its own choice. One that began at `next_time` kept the lost steps. [That is fixed](../horizons-in-place-of-digests.md#a-reader-with-checkpoints-could-begin-past-a-lost-step), and tested there |
+| `test_skips_after_a_power_cut.py`: stuck and broken disks now meet an `"accept"` reader | As strict for the new rule 2, under which a `"fail"` get waits |
+| `test_half_slow_disks.py`: the producer in memory has its own test | Stricter: both disks are slow, and no put may wait |
+
+No chaos reader had the default `lost_reads`. `--gauge` adds one. The checker allows it `DataLost` only before its first get after a power cut, and for a put
+that it had asked for. It also demands that error wherever a producer found a step unsaved that the gauge had read.
+
+These closes ended well with real processes: after the producer's crash or in a job without it, with the coordinator killed or frozen, during and after `down`,
+before the producer had joined, and by a refused reader, a dropped guest and a detached rank. If both holders of a finished producer are dead, a reader's close
+raises `NotSaved`, although that producer's own close had synced its steps. That is outside the faults that are survived.
