@@ -52,6 +52,11 @@ def test_every_promise_holds_across_redecompositions(chaos):  # noqa: F811
     assert chaos("--seed", 8, "--faults", 3, "--only", *kinds).wait() == 0
 
 
+def test_every_promise_holds_for_a_reader_that_a_power_cut_may_refuse(chaos):  # noqa: F811
+    load = "--gauge", "--durability", "memory", "--loopback"
+    assert chaos("--seed", 11, "--faults", 2, *load, "--only", "power_cut").wait() == 0
+
+
 def supervised(tmp_path, *arguments, kind="supervised"):
     command = [sys.executable, "-m", f"tests.chaos.{kind}", "--faults", "4", *arguments]
     environment = os.environ | {"TMPDIR": str(tmp_path)}

@@ -7,6 +7,7 @@ import pytest
 
 from gridlink import errors
 from gridlink.client import admin
+from gridlink.cluster.finality import Finality
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from tests.simulator import faults, mutations
@@ -175,7 +176,13 @@ def power_is_cut_after_a_checkpoint_in_mid_window(world):
     world.finish()
 
 
-@case(_CHECKPOINTING, mutations.trust_any_disk, "^lost")
+def _trust_any_disk_and_demand_no_rewind(monkeypatch):
+    """Either rule alone notices such disks."""
+    mutations.trust_any_disk(monkeypatch)
+    monkeypatch.setattr(Finality, "why_rewind", lambda finality, placement: "")
+
+
+@case(_CHECKPOINTING, _trust_any_disk_and_demand_no_rewind, "^lost")
 def every_disk_comes_back_older_than_the_checkpoint(world):
     world.start()
     after(world, OCEAN, "put", 5)
