@@ -279,3 +279,19 @@ def test_an_archiver_with_checkpoints_replaces_the_files_of_lost_steps(story):
     assert archiver.wait() == 0, archiver.output
     found = [xarray.load_dataset(file)["x"].min() for file in sorted(out.glob("*.nc"))]
     assert found == pytest.approx([t + 0.5 for t in range(0, 50, 10)])
+
+
+def test_a_merge_goes_back_as_a_whole_if_one_part_has_lost_steps(story):
+    cuts = {"checkpoint_every": 100}
+    text = model("ocean", puts=True, **cuts) + model("ice", puts=True) + model("air", **cuts)
+    text += '[components.air.inputs.both]\nmax_behind = 20\nmerge.ice = { from = "ice.out" }\n'
+    run = story(text + 'merge.sea = { from = "ocean.out", rest = true }\n', brokers=4)
+    ocean, air, ice = (
+        run.link(n, broker=b) for n, b in (("ocean", "b1"), ("air", "b2"), ("ice", "b2"))
+    )
+    put(ocean, 0, 10, 20), put(ice, 0, 10, 20), read(air, 0, 10, 20, input="both"), ice.close()
+    put(cut_the_power(run), 0, 10, 20)
+    with pytest.raises(gridlink.UsageError, match="took ocean's puts from t=0"):
+        (air := run.link("air")).get("both", 20, timeout=PATIENCE)
+    assert air.next_time("both") == 0
+    read(air, 0, 10, 20, input="both")
