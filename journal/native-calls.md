@@ -20,9 +20,7 @@ The later one also has horizons in place of digests.
 | **Packets, 128 ranks to a broker** | Step | 80.9, 81.1, 78.8 | **375, 450, 411** |
 | | Brokers' processor time | 722, 775, 717 | 2105, 1878, 1646 |
 
-**The slow step with packets is not explained.** About 350 calls a step were Python's. A quarter of the job, on a busy host, did not show it: it took 198 with plans
-and 330 without, and the holders delivered no read to the models after step 1. Puts waited for credit both ways, so that is the first suspect. Bundles were not
-timed at 128 ranks to a broker, so the cause may lie there, and not in packets.
+The slow step with packets [is mended](#gets-that-gave-up-on-their-packets).
 
 Each part alone was measured on an eighth of the job, on four cores of a busy host. So these are the ranks' processor times, and not steps.
 
@@ -36,6 +34,46 @@ Each part alone was measured on an eighth of the job, on four cores of a busy ho
 
 Either kind alone gains far less than half. A call that Python serves brings its code back into the cache, and revokes and grants the plans.
 For the same reason a get that no plan serves costs about 0.1 ms more than `UsualGet` did.
+
+## Gets that gave up on their packets
+
+With packets and 128 ranks to a broker, the job ran at about 90 ms a step for 30 to 50 steps, and then fell to 600 for good.
+
+1. With native gets, more puts wait for credit. They do so most at the steps that the viewer reads, which the brokers serve.
+2. Sooner or later a put waits over 0.5 s. Its readers then give up on their packets, and ask the holders.
+3. For one such get, the brokers make the bundles of its whole shard, in Python. That doubles their work, and credit comes later still.
+4. So the next step's gets give up too.
+
+One run each, of 48 steps, with counters in the ranks:
+
+| Case | Step, ms | Gets that ask the holders, in a late step | Brokers' processor time, ms |
+| --- | --- | --- | --- |
+| No plans | 94 | 0 | 835 |
+| Native puts only | 94 | 0 | 825 |
+| Native gets only | 169 | Up to 135 | 1013 |
+| Both | 310 | Up to 281 | 1769 |
+| Both, with a patience of 10 s | 110 | The viewer's only | 759 |
+
+TCP had no timeouts and no memory pressure. The same circle was open to Python's gets, which were only too slow to enter it.
+
+**Decision.** The patience grows with the run's largest component, from 0.5 s at 64 ranks to 2 s at 256. The waits within the circle averaged 0.5 to 1.1 s.
+In large runs with packets, a wait is therefore named up to 1.5 s later, and a get needs a timeout of up to 4 s to be native.
+
+| Three runs each, in turn | Before the plans | Plans, and the longer patience |
+| --- | --- | --- |
+| Step, ms | 106, 92, 93 | 115, 108, 116 |
+| Ranks' processor time, ms | 2086, 1916, 1961 | 1506, 1336, 1401 |
+
+A run of 150 steps took 103 ms a step. **So this case is still about a fifth slower than before the plans**, although the ranks work less. About 270 puts a step wait for credit.
+That is not all of it: with `max_behind = 64` for the viewer, the step took 100 and 104, against 107 and 109. No broker's main thread was busy for more than 27% of the time.
+Bundles took 69 in one run, so with 30 ranks on a core the planner is right to choose them.
+
+| Other option | Verdict |
+| --- | --- |
+| No plans for gets of packets | 94 ms here, where 30 ranks share a core. But it leaves the circle open, and slows each get of a rank that has its own core |
+| 2 s for every run | Small runs would name their waits later, for nothing |
+| A patience that each rank learns from its own needless requests | One rank's request costs a whole shard's bundles, so all would have to learn first |
+| The holders report the wait, but make no bundle until a packet is known to be lost | The whole cure, and not built. They learn who is late from the same pulls |
 
 ## Who has the rank's state
 

@@ -11,7 +11,8 @@ from gridlink.broker.replication import state_transfer
 from gridlink.broker.replication.far import FarHolder
 from gridlink.broker.replication.near import NearHolder
 from gridlink.broker.sessions import Sessions
-from gridlink.client.direct import DirectSource, Sender
+from gridlink.client import direct
+from gridlink.client.direct import Sender
 from gridlink.cluster.placement import Placer
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.cluster.room_check import RoomCheck
@@ -151,7 +152,7 @@ def no_scrub(real, epoch):
 
 
 def wait_for_packets_alone(monkeypatch):
-    monkeypatch.setattr(DirectSource, "patience", 1e6)
+    monkeypatch.setattr(direct, "PATIENCE", 1e6)
 
 
 def no_sweep(monkeypatch):

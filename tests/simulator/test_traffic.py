@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from gridlink.broker.exchange.read_server import WINDOW
+from gridlink.client import direct
 from gridlink.client.getting.input import Input
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
@@ -149,6 +150,31 @@ def test_an_ask_that_crosses_its_delivery_makes_no_second_pull(in_step, late):
 def test_a_bundle_is_split_only_for_a_rank_that_has_waited_long(in_step, spread, split):
     bundles = [message for _, message in in_step(spread) if isinstance(message, m.Bundle)]
     assert any(bundle.ranks is not None for bundle in bundles if bundle.time in STEADY) == split
+
+
+@pytest.mark.parametrize(
+    ("ranks", "held", "asks"), [(1, 1.5, True), (384, 1.5, False), (100_000, 2.5, True)]
+)
+def test_gets_of_a_large_model_wait_longer_before_they_burden_the_holders(
+    ranks, held, asks, monkeypatch
+):
+    gets = []
+
+    def note(end, message):
+        if isinstance(message, m.Get) and end.process.key == AIR:
+            gets.append(message)
+
+    def story(world):
+        after(world, AIR, "get", 8)
+        world.network.taps.append(note)
+        with waiting_in_mpi(world, OCEAN, "put", 14) as waiting:
+            expect(lambda: waiting)
+            sleep(held)
+        after(world, AIR, "get", 15)
+        assert bool(gets) == asks
+
+    monkeypatch.setattr(direct, "RANKS_A_PATIENCE", direct.RANKS_A_PATIENCE / ranks)
+    play(one_way(steps=20, timeouts=(None,), hiccups=0, pace=0.02), story)
 
 
 def test_a_lane_that_comes_during_a_put_has_its_packet_and_no_other_goes_twice():

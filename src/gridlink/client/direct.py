@@ -26,6 +26,10 @@ from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer, SharedFile
 from gridlink.wire.shared_memory import Allocator, SharedMemory
 
+PATIENCE, RANKS_A_PATIENCE, _MOST_PATIENCES = 0.5, 64, 4
+"""A get that gives up on its packets has single brokers do the work of many ranks. Were that to
+outlast the patience, it would hold up the puts until the next gets gave up too, and so on for good.
+So larger models wait longer. See journal/native-calls.md."""
 _REDIAL = 1.0
 _MAX_SKIPPED = 64
 LEAST_IN_FILE = 300_000
@@ -215,9 +219,11 @@ class _Incoming:
 
 
 class DirectSource:
-    patience = 0.5
-
-    def __init__(self, session: Session, coupling: Coupling, lanes: dict[int, SendTable]) -> None:
+    def __init__(
+        self, session: Session, coupling: Coupling, lanes: dict[int, SendTable], most_ranks: int
+    ) -> None:
+        """`most_ranks` are those of the run's largest component."""
+        self.patience = PATIENCE * min(max(1, most_ranks / RANKS_A_PATIENCE), _MOST_PATIENCES)
         self._session, self._poller, self._coupling = session, session.poller, coupling
         self._routes = {rank: _Incoming(table) for rank, table in lanes.items()}
         self.routes = list(self._routes.values())

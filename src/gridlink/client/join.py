@@ -355,11 +355,13 @@ def enter(
         raise
 
     session.old_grid = warn_of_old_grids(component, rank, grids)
+    most_ranks = max(each.ranks for each in (spec, *run.components.values()))
 
     def opened(kind: type[AnInput], coupling: Coupling) -> AnInput:
         word = read_word(spec.inputs, coupling.name)
         begin = None if begins is None else begins.get(coupling.key, 0)
-        return kind(session, ReadCursor(session, coupling, joined, word, begin), registration)
+        cursor = ReadCursor(session, coupling, joined, word, begin)
+        return kind(session, cursor, registration, most_ranks)
 
     inputs: dict[str, AnyInput] = {}
     present = gets_of({**run.components, component: spec}, component)

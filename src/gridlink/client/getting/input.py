@@ -48,9 +48,11 @@ class Input:
     _is_whole = True
     """It is no part of a merged input."""
 
-    def __init__(self, session: Session, cursor: ReadCursor, registration: Registration) -> None:
+    def __init__(
+        self, session: Session, cursor: ReadCursor, registration: Registration, most_ranks: int
+    ) -> None:
         self._session, self.coupling, self._registration = session, cursor.coupling, registration
-        self._name, self._now = self.coupling.name, session.poller.now
+        self._name, self._now, self._most_ranks = self.coupling.name, session.poller.now, most_ranks
         self.cursor, self.cursors, self.next_time = cursor, [cursor], cursor.next_time
         self.assembler: FrameAssembler | None = None
         self._served: tuple[int, int] | None = None
@@ -281,8 +283,8 @@ class Input:
         self.has_sources = schedule.will_have_sources or any(each.size for each in part.finishes)
         self._finishes = part.finishes
         if part.lanes:
-            self.source = self._direct = DirectSource(self._session, self.coupling, part.lanes)
-            self.layout = "packets"
+            self._direct = DirectSource(self._session, self.coupling, part.lanes, self._most_ranks)
+            self.source, self.layout = self._direct, "packets"
         self.assembler = self._assembler_type()(self.coupling, schedule, self._registration)
         self.builds_ahead = ahead.pays(self.assembler)
         del self._session.schedules[self._name]
