@@ -13,3 +13,8 @@ that it had asked for. It also demands that error wherever a producer found a st
 These closes ended well with real processes: after the producer's crash or in a job without it, with the coordinator killed or frozen, during and after `down`,
 before the producer had joined, and by a refused reader, a dropped guest and a detached rank. If both holders of a finished producer are dead, a reader's close
 raises `NotSaved`, although that producer's own close had synced its steps. That is outside the faults that are survived.
+
+## The mutation of old disks
+
+`trust_any_disk` no longer showed a breach, since the demand for a rewind now notices such disks too. Its test removes both rules, and asserts the same
+with and without them. A second reader found that as strict.

@@ -195,7 +195,11 @@ class Referee:
         return self._closing.issuperset(ranks)
 
     def ended(self, reader):
-        if self._closing.isdisjoint(self.needs(reader)):
+        """A budget's rank 0 gets all that was sent, so it needs every producer rank."""
+        coupling = self.readers[reader]
+        needs_all = coupling.input.budget and reader[1] == 0
+        needed = self._ranks(coupling.producer) if needs_all else self.needs(reader)
+        if self._closing.isdisjoint(needed):
             raise Breach(
                 "error", f"{reader} was told EndOfStream, but no producer of its has closed"
             )
