@@ -18,3 +18,9 @@ raises `NotSaved`, although that producer's own close had synced its steps. That
 
 `trust_any_disk` no longer showed a breach, since the demand for a rewind now notices such disks too. Its test removes both rules, and asserts the same
 with and without them. A second reader found that as strict.
+
+## The referee and a budget's rank 0
+
+The referee now allows a budget's rank 0 `EndOfStream` once any producer rank is closing, and not only one that overlaps its cells. That is what
+[the manual](../../docs/methods.md) says: rank 0 gets all of `sent`, so it needs every producer rank. Other ranks and inputs are judged as before, and no
+seed, limit or workload changed. The old check was wrong, and the new one is as strict as the promise.
