@@ -163,3 +163,12 @@ The machines' clocks were compared before each run.
 - The machines share no folder, so the archiver checked its means and wrote no files. Under `together` the demo's consumers needed `checkpoint_every`.
 - A sync on these disks takes 0.2 ms. A parallel file system, and nodes with a core for each rank, remain unmeasured. There the disk may well come first.
 - A seventh, shorter run sampled six brokers with py-spy. On one core half of its samples fell on two calls that wake another thread or process, so that profile was not used.
+
+## The questions after the native calls
+
+The digests on disk are gone, and usual puts and gets are native, with standing pulls and batches. On one host all ranks queue for 32 cores, and talk over loopback, so it cannot answer these.
+
+| Question | Machines |
+| --- | --- |
+| How did those changes move the step where each machine has its own link, outside a job with checkpoints and with `together`? | 60 |
+| What is the bottleneck there now? | 60 |
