@@ -172,3 +172,115 @@ The digests on disk are gone, and usual puts and gets are native, with standing 
 | --- | --- |
 | How did those changes move the step where each machine has its own link, outside a job with checkpoints and with `together`? | 60 |
 | What is the bottleneck there now? | 60 |
+
+**The answers.** The ranks and brokers do a fifth less, but the step has not become measurably shorter. The bottleneck is the wait for whichever machine its host has stalled, and then the
+network's tunnel. The runs also showed that [the ocean's puts are not native](#long-puts-are-not-native-on-these-links) on these links, which loopback hides.
+
+### The second table
+
+Commit c81a7892 ran on 60 new machines of one core each, [measured as before](#how-it-was-measured-and-what-was-not). Each run had 12 steps to warm up, 48 that only exchange, and 8 with 2 s of work, which took turns with 8 free steps.
+One of the 48 has a checkpoint and daily means, and none of the 8. Each run checked 2.0 billion values, and none was wrong. Figures are means of three runs.
+**Puts in a job are still synced, and that case was not run again.** These machines share their hosts, and each one's traffic goes through a tunnel on its own core.
+
+Outside a job, the models have checkpoints, and the archiver and the viewer have the default `lost_reads`:
+
+| Outside a job | Start | Join and planning | A step that only exchanges | A step with 2 s of work | The end |
+| --- | --- | --- | --- | --- | --- |
+| **It took** | **17.0 s** | **1.5 s** | **363 ms** | **2,756 ms** | **7.1 s** |
+| In each run | 16.8, 14.5, 19.7 | 1.9, 1.7, 1.1 | 458, 374, 255 | 2,951, 2,885, 2,431 | 7.7, 7.1, 6.6 |
+| **The limit** | **5.5 s** | **0.05 s** | **73 ms** | **1,954 ms** | **2.1 s** |
+| Times the limit | 3.1 | 30 | 5.0 | 1.4 | 3.4 |
+| Half of the machines had finished | 11.8 s | 0.6 s | 157 ms | 2,181 ms | 6.8 s |
+| 90% had | 13.5 s | 0.8 s | 250 ms | 2,287 ms | 6.9 s |
+| The last had | 17.0 s | 1.5 s | 356 ms | 2,753 ms | 7.1 s |
+| The long tail | 3.5 s | 0.7 s | 106 ms | 466 ms | 0.2 s |
+| A put: p50, p99, worst, ms | | | 13, 138, 1,227 | 13, 100, 709 | |
+| A get: p50, p99, worst, ms | | | 16, 240, 1,737 | 18, 192, 714 | |
+| **Shares of the time up to the 90%** | | | | | |
+| Computing in ranks | 45% | 10% | 19% | 84% | 30% |
+| (of that, in Gridlink's calls) | | | (10%) | (1%) | |
+| Computing in brokers, with their writes | 7% | 20% | 9% | 2% | 5% |
+| Computing in supervisors, etcd and consumers | 6% | 1% | 1% | 0% | 5% |
+| Computing in kernel threads | 1% | 2% | 4% | 2% | 1% |
+| Sending and receiving, in the network's tunnel | 2% | 6% | 13% | 3% | 2% |
+| Waiting for the disk | 0% | 0% | 0% | 0% | 0% |
+| Waiting for other machines | 35% | 54% | 47% | 4% | 52% |
+| For what | The seeds, then the last rank | The plan and the first puts | Holders 6%, frames 12%, the sum 29% | The sum | The last rank's exit |
+| Steal | 2% | 5% | 5% | 3% | 3% |
+| The measuring itself | 2% | 2% | 2% | 2% | 2% |
+| **Why the last was last** | A seed's extra work, in two runs | More work: the viewer's machine | Steal in 76 of 144 steps, waiting in 31, busy in 37 | Steal took 17% of it | Steal took 9% of it |
+
+| In a job, with `together` | Start | Join and planning | A step that only exchanges | A step with 2 s of work | The end |
+| --- | --- | --- | --- | --- | --- |
+| **It took** | **15.7 s** | **1.9 s** | **280 ms** | **2,642 ms** | **6.6 s** |
+| In each run | 15.3, 16.8, 15.0 | 2.2, 1.7, 1.7 | 326, 212, 301 | 2,663, 2,479, 2,784 | 6.3, 7.0, 6.6 |
+| Times the same limit | 2.9 | 38 | 3.8 | 1.4 | 3.1 |
+| Half of the machines had finished | 10.7 s | 0.6 s | 118 ms | 2,179 ms | 6.2 s |
+| 90% had | 12.1 s | 0.9 s | 187 ms | 2,284 ms | 6.3 s |
+| The last had | 15.7 s | 1.9 s | 275 ms | 2,640 ms | 6.6 s |
+| The long tail | 3.6 s | 1.0 s | 88 ms | 356 ms | 0.3 s |
+| A put: p50, p99, worst, ms | | | 13, 90, 490 | 13, 97, 316 | |
+| A get: p50, p99, worst, ms | | | 16, 182, 913 | 17, 177, 386 | |
+| **Shares of the time up to the 90%** | | | | | |
+| Computing in ranks | 47% | 10% | 23% | 84% | 33% |
+| (of that, in Gridlink's calls) | | | (10%) | (1%) | |
+| Computing in brokers, with their writes | 5% | 19% | 8% | 2% | 4% |
+| Computing in supervisors, etcd and consumers | 7% | 1% | 1% | 0% | 5% |
+| Computing in kernel threads | 1% | 2% | 4% | 2% | 1% |
+| Sending and receiving, in the network's tunnel | 2% | 7% | 16% | 4% | 2% |
+| Waiting for the disk | 0% | 0% | 0% | 0% | 0% |
+| Waiting for other machines | 34% | 55% | 42% | 5% | 51% |
+| For what | As above | As above | Holders 4%, frames 10%, the sum 28% | The sum | As above |
+| Steal | 2% | 5% | 5% | 3% | 3% |
+| The measuring itself | 2% | 2% | 2% | 2% | 2% |
+| **Why the last was last** | A seed's extra work | More work: the viewer's machine | Steal in 78 of 144 steps, waiting in 28, busy in 38 | Steal took 14% of it | Steal took 21% of it |
+
+The phases add up to **65 s outside a job and 59 s with `together`, against a limit of 27 s.** What the start, the planning and the end wait for is taken from the first table.
+
+The limit is counted [as before](#the-limit). The median machine sent 6.9 MB in 39 ms before the runs and 43 ms after, so an exchange needs 54 ms. The models' own work adds 19 or 1,900 ms.
+A round trip took 1.1 and 1.3 ms. The start's limit is the first table's. The end's is the processor time that a median machine's ranks took to exit.
+
+Coupling added 56 ± 352 ms to a working step outside a job, and 98 ± 114 ms with `together`. Until half of the machines had finished it added 92, 70 and 61 ms, and 75, 79 and 83 ms.
+
+### Against 0.7.0, on the same machines
+
+These machines were quicker than the first table's, so the two tables do not show a gain. 0.7.0 (8ee006c2) took turns with the runs above, without the working steps.
+A fourth pair of each kind had no working steps on either side, and 0.7.0 went first. Times are in ms, for a step that only exchanges.
+
+| | 0.7.0, outside a job | Now | 0.7.0, `together` | Now |
+| --- | --- | --- | --- | --- |
+| **The step, in each run** | 287, 287, 325, 265 | 458, 374, 255, 247 | 244, 300, 300, 218 | 326, 212, 301, 193 |
+| Their mean | 291 | **334** | 265 | 258 |
+| The largest steal on any machine in the median step, in each run | 89, 106, 128, 83 | 207, 151, 53, 67 | 79, 92, 102, 53 | 129, 60, 140, 64 |
+| The tenth of the steps with the least steal | 212 | 204 | 187 | 176 |
+| Half of the machines had finished, in each run | 158, 151, 150, 157 | 179, 151, 141, 129 | 126, 126, 126, 113 | 123, 115, 117, 111 |
+| The step with a checkpoint, in each run | 511, 482, 391, 505 | **1,914, 745, 666,** 494 | 449, 594, 927, 452 | 503, 480, 456, 477 |
+| A put: p50, p99 | 25, 131 | 13, 131 | 18, 83 | 13, 83 |
+| A get: p50, p99 | 21, 195 | 16, 218 | 21, 140 | 16, 168 |
+| A machine's processor time in the ranks' calls | 30 | 24 | 25 | 18 |
+| In its broker | 31 | 25 | 20 | 17 |
+| In the tunnel | 34 | 33 | 32 | 32 |
+| Its disk's flushes in a step | 29 | 1 | 0 | 0 |
+
+- **Steal decides which run is the quicker.** A step's length follows the largest steal, with a correlation of 0.84 to 0.91. In seven of the eight pairs the run with less steal won.
+  The new code lost the first three pairs, which I took for a regression. It won four of the other five.
+- **The digests cost little here,** since each machine has a disk to itself that syncs in 0.2 ms. On one host 62 brokers share one disk.
+- **Outside a job, the step with a checkpoint was slower in three of four runs,** and so was a get's p99 in both cases. The first of those runs lost 700 ms of that step to steal, and the second 374.
+  Four steps cannot tell whether the new code has a part in it.
+- A shard moved twice in the first run, away from a slow machine and back. None moved in the other 15, and the coordinator never changed.
+
+### Long puts are not native on these links
+
+Of a rank's 70 puts, 43 or 44 were native on average, and 129 of about 140 gets. The atmosphere's ranks made 67 or 68 native puts. **About three quarters of the ocean's ranks, and two thirds of the ice's, made none.**
+Outside a job, the calls of an atmosphere's machine fell from 25 ms of processor time to 16, while those of an ocean's took 38 ms, against 34–39 in 0.7.0.
+
+The code gives the reason, though no trial has confirmed it. `Output.is_usual` is false for a piece of 128 KiB or more while the connection to the far holder still has its `Congestion`.
+That is dropped only once the link has delivered 500 MB/s, or if both ends have one address. So loopback never shows it, and a link of these machines' 170 MB/s always does.
+
+### What to speed up next
+
+1. **Make long puts native on slow links.** The ocean's machines have the most to do, and the atmosphere waits for them.
+2. **The bytes sent.** With `together` the median machine takes 1.6 times the limit. The tunnel uses 32 ms of its core, about as much as the calls and the broker together. A real network card would take much of that away.
+3. **The tail** is a third of the step, and mostly the hosts' doing. Machines with cores of their own are needed to see what lies beneath it.
+
+The scripts needed [small changes](paths/tracing-the-second-table.patch), which apply after the first patch.
