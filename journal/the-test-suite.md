@@ -89,3 +89,9 @@ Marking 4,200 tests by hand would not last, and fixtures alone miss each test th
 
 An audit hook checked it, on one case of each of the 985 unmarked test functions outside the simulator. Three had been
 missed, and two more words caught them. Twelve others start only a small helper, such as the SQLite store's worker.
+
+## A scratch test that killed by stale ids
+
+A trial of the harness kept the handles of dead brokers, and its teardown killed them again and again. psutil does not guard a handle whose process it has once seen gone,
+and ids wrapped every two minutes. So for ten minutes it killed young processes of other test runs, and a dozen of their tests failed. They passed afterwards, unchanged.
+Two hangs of Slurm's tests and one timeout of etcd's fell in that time. One of the hangs shows a broker that ended as it started. The cause of the other two is not proven.
