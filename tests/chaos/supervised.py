@@ -25,6 +25,8 @@ _TOGETHER = 'storage.recover = "together"\n' + _TEXT.replace(
     f"{runs.MODEL} viewer", f"env AS='gridlink view ' {runs.MODEL} viewer"
 )
 """The model ignores those words. They let it restart alone, as Gridlink's own viewer does."""
+_ACCEPTING = _TEXT + 'lost_reads = "accept"\n'
+"""Like Gridlink's own viewer, this one then goes on when both copies of a step are lost."""
 _READERS = [(name, rank) for name in ("ocean", "atmosphere") for rank in range(5)]
 _READERS += [("viewer", 0), ("viewer", 1)]
 
@@ -204,7 +206,7 @@ def main():
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     chance = random.Random(options.seed)
-    text = _TOGETHER if options.together else _TEXT
+    text = _TOGETHER if options.together else _ACCEPTING if options.pairs else _TEXT
     if options.endings:
         for _ in range(options.faults):
             check(options, lambda job: end(job, chance, text), runs.STEPS)
