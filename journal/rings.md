@@ -1,15 +1,69 @@
-# Ring files: writing a put in a job without a sync
+# Writing a put in a job without a sync
 
-**State.** None of this is in the product, which still syncs every put in a job. Rings are designed and model-checked, and were tried as a rough patch.
-A simpler form, [logs of puts](#a-simpler-form-logs-of-puts), works from end to end in [a patch](paths/put-logs.patch). **Begin there.**
+**State.** None of this is in the product, which still syncs every put in a job. Logs of puts, with native writers, work from end to end in
+[a patch](paths/put-logs.patch). **Begin there, with [what remains](#what-remains-before-it-may-be-the-default).** **It misses the aim:** the whole job's step is 163 ms, or 0.41 of the synced one.
+The small exchange meets its aim, at 0.14.
 
 **Problem.** A scheduler kills all of a job's processes when its first node fails, so two copies in memory are lost together. 0.7.0 therefore syncs each put
 on two disks, and the whole job's step takes 5.5 times YAC's. But a job's end kills processes, and not kernels. A put that two machines have *written* outlives
-any one machine's crash, with no sync.
+any one machine's crash, with no sync. The aim is 0.25 of the synced step, about 115 ms, and then YAC's 72 ms.
 
-## What the trial showed
+## What the patch builds
 
-The trial was a patch against 0.7.0, with no horizons, locks, credit for the rings or errors of `write`. Medians of three runs, in ms, on 32 idle cores with one local disk:
+It is rule 34 of the protocol, and `protocol/put_logs.m` is its model. The names in brackets are the variants that fail.
+
+1. **Far writes a put before it answers.** Its line thread hands the body to a writer thread, which sends `Stored`. (`far_answers_first`)
+2. **The rank then has near write it, and only then commits.** It sends `WritePut` on a second local connection. A line thread at near hands the slot to the same kind of writer.
+   So no record is unjudged, and no reader sees a put that only one machine has written. The native put does all this in C. (`near_spared`)
+3. **Each holder has one writer and one series of files for a shard.** It begins a file every four steps. Near has both holders sync the shard every dozen steps, in the background.
+   A file is spent once both disks have its puts, and is then renamed and written over. (`freed_when_asked`, `freed_by_own_sync`)
+4. **With more than ten files unspent, puts are synced** until the disks have caught up. That bounds the files at about 48 steps.
+5. **A failed write closes the put's connection.** For the rest of the epoch, puts go by the log, and that holder syncs them. They must go by the log, since only an entry
+   makes that disk the newest. (`failure_ignored`, `failure_off_the_log`) A write that stalls is told to the ranks, and to the disk watch.
+6. **An epoch begins with both snapshots on disk, and only its own records count.** (`logs_dropped`, `old_logs`)
+7. **After an unclean end, the shard waits for both holders.** The source applies both logs to its state, and asks for the pieces that it lacks. A cursor moves up to its exact horizon.
+   (`one_log`, `start_without_a_holder`)
+
+For everything else, such a shard is one in memory. So its gets are native, and with `accept` or checkpoints they wait for no disk.
+`down` removes the files, a live `plan` and the check for room count them, and `doctor` times such a write. The manual and the promises are rewritten.
+
+The writer is `wire/writer.h`, the files are in `broker/storage/put_log.py`, and the holders' part is `broker/replication/put_writes.py`.
+
+## Figures
+
+Timed in turns with main on 32 cores and one local disk, with `--in-job --accept`. Medians of three runs, with their range, in ms:
+
+| | `whole_job`, a step | The brokers' processor time | The ranks' | `exchange small`, p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| Every put and get synced, 32 steps | 394 (384 to 517) | 4,895 (4,696 to 5,041) | 2,238 (2,213 to 2,612) | 48 (46 to 48) | 78 (68 to 83) |
+| The patch, 96 steps | 163 (130 to 204) | 1,619 (1,382 to 2,477) | 1,354 (1,176 to 1,384) | 6.6 (6.5 to 7.5) | 12 (11 to 14) |
+
+The two rows differ in their steps, to fit the time that the machine was free. The host held the processors back for 4 to 12 s of each of the patch's runs, and 1 to 3 s of the others.
+The step's range overlaps that of the Python-only form below, so **the native writers have shown no gain on the whole job yet,** only on the small exchange and in processor time.
+A later fix for retries is not in the timed commit. Checkpoints, `"fail"` and `"prevent"` were not timed.
+
+### Where the rest probably goes
+
+The processor time would allow 80 to 120 ms, so the step also waits. These counts are of `whole_job --scale eighth`, for 96 steps on a busy machine, in one run each.
+It puts 2,208 MiB, so the two logs take 4,416, mostly over cached pages.
+
+| In a job, unless it says | Synced to `.shard` files, MiB | Native calls a step |
+| --- | --- | --- |
+| Outside a job, `accept` | 202 | 360 |
+| `accept` | 2,152 | 352 |
+| `accept`, with a sync every 24 steps | 1,078 | 352 |
+| Checkpoints every 24 steps | 5,246 | 327 |
+| The default, `"fail"` | 1,989 | 120 |
+
+**So the background sync writes almost half of all bytes again.** It finds about five steps' worth in the state: pieces that are unreleased or unfolded, and totals.
+For the whole job that is about 160 MiB a step. The synced step suggests that the benchmark's disk takes about 1 GB/s, which would make that 160 ms.
+This is an inference, and no profile. The trial's rings had no such sync, and took 86 ms. The other suspects are the writeback of 6 GB or more of logs, and the first twenty steps, which take new pages.
+
+With checkpoints every piece must reach the disks anyway. There each byte put is written 4.4 times, counting the logs, where the limit is 0.7.0's 3.9.
+
+### Earlier forms
+
+Medians of three runs, in ms, on 32 idle cores with one local disk. A rough trial of rings against 0.7.0, with no horizons, locks, credit or errors of `write`:
 
 | | `whole_job`, a step | Its processor time | `exchange small`, p50 | `exchange blocks`, p50 and p99 |
 | --- | --- | --- | --- | --- |
@@ -18,158 +72,102 @@ The trial was a patch against 0.7.0, with no horizons, locks, credit for the rin
 | Rings, where far writes only for the first node's ranks | 72 (72 to 76) | 2,245 | 4.0 | 45, 55 |
 | Outside a job, with nothing on disk | 63 (63 to 68) | 1,979 | 3.0 | 41, 49 |
 
-| Other option | Why not |
-| --- | --- |
-| Write only when a machine falls silent | It lost 21 puts, and then all 20, in the two tests of a killed job |
-| Far writes only for the first node's ranks | A put is then only in far's memory once near's machine crashes (`far_spared`) |
-| Map the ring, so that the slot is the file | A quota would reach the model as SIGBUS |
-| Append, and never reuse a place | New pages cost three to four times as much, as below |
-
-One thread's processor time for a piece and its entry, on ext4 and a busy machine, in three runs:
-
-| Piece | Into new pages | Over a ring of 32 slots that is still cached |
-| --- | --- | --- |
-| 8 KiB | 10 to 12 µs | 3 to 4 µs |
-| 1.5 MiB | 368 to 392 µs | 92 to 138 µs |
-
-So the copies themselves cost 0.06 to 0.25 ms for each MiB. The brief's job writes about 360 MiB a step, counting both holders, which is 20 to 90 ms of processor time.
-The trial's rings cost 600 ms. The rest has not been profiled. Writeback, and far's writes on its serving thread, are the first suspects. No parallel file system was measured.
-
-## The rules
-
-[`protocol/unsynced.m`](../protocol/unsynced.m) is their model. The names in brackets are its variants that fail.
-
-1. **A put returns once both holders' machines have written it.** A piece counts only by its entry, which is written after far has judged the piece.
-   Far answers only when its writer has reported. (`one_kernel`, `return_first`, `answer_first`, `unjudged`)
-2. **A slot is overwritten only when that machine's last base does not need it.** A *base* is the frozen state with its totals, written unsynced every dozen steps. (`ring_overwrite`)
-3. **A file has one writer.** A rank that gives up on a stalled write attaches anew, with a new ring, since the old write may land at any time. (`shared_ring`)
-4. **An epoch's rings stay until a later epoch is on two disks, and the next epoch records where they end.** (`rings_dropped`, `stale_entry`)
-5. **After any failed write, the shard syncs its puts.** Each ring is written through the descriptor that holds its lock, so a lost lock is such a failure. (`error_ignored`)
-6. **The next start waits for the rings' locks.** The lock fences nobody. It shows that a writer who has ended has also flushed, on NFS. (`read_early`)
-7. **Each holder recovers from its own files, and the one that gets further is taken.** It takes the newest base whose pieces match their digests, and applies entries up to the first hole.
-   It checks each piece again as it copies it, since a writer that has lost its lock may live on. No later start reads those rings.
-   (`one_ring`, `base_unchecked`, `copy_unchecked`, `old_rings`)
-
-Two things came out of adding the writers to the model:
-
-- **An eviction counts as a fault until a writer has met its error.** The file server drops that machine's unsynced bytes, and writes may seem to succeed for a while. Nothing can tell.
-  The first synced put ends that time. The manual must list it beside "two copies must be back before the next loss".
-- **The holders' rings need no merging.** The trial read both from a shared folder, slot by slot. But the machine that did not crash has every acknowledged put by itself.
-  So machines with folders of their own can use rings too.
-
-## How it fits today's code
-
-### Which shards
-
-`Placer._next` sets a new field, `Placement.in_rings`, where today `_is_in_job` sets `durable`: the holders are on two machines, `durability` is not `"disk"`, and the run does not
-recover together. Everything else treats such a shard as one in memory. So it has horizons, [rule 33](nothing-final-on-unsynced-puts.md) and the native put, and an unclean end fences its ranks.
-`begin_epoch` sets `state.stored`, so that both disks have a snapshot under each epoch's rings.
-
-Only puts go into rings. An entry can be applied only to a state that knows its rank, so far syncs the rare writes that change what a put means: `Join`, `StoreSchedule`,
-`SetCouplings`, `Vouch`, `ShowPuts`, and `GetUnsaved` with a guess. Cursors come from the base. They may be a dozen steps old, so a reader goes on from its sources' floors and its horizon, as after a power cut.
-
-### Files
-
-| In `data/NAME/`, or its newest heir's folder | Holds |
-| --- | --- |
-| `SHARD.EPOCH.COMPONENT.RANK.LIFE-ATTACHMENT.WRITER.ring` | One page of header, and then each output's slots. `WRITER` is `rank` or `holder` |
-| `SHARD.EPOCH.0.base` and `.1.base`, in turn | One record of `shard_file.py`, whose inline blobs are the totals. Its pieces are named by digest |
-
-The header has the format, the run's identity, the job's number from `Placement.jobs`, each output's slot size and count, and a digest. A slot is the piece, padded to a page, and then its
-entry: the time, the size, the piece's digest, and a digest of those with the header's. So an entry from another file or job never counts. A slot's place follows from its time, and no
-index is needed. Each rank has its own file, since a file system takes one buffered write to a file at a time. `wire/ring.py` should hold this layout once, and give C its offsets, as `wire/segment.py` does.
-
-A ring spans `max_behind`, the unfolded pieces, a batch of releases and a base's interval: about 32 steps, or 6 GB for each copy of the brief's job. `plan/disk_use.py` must count that.
-A reader with checkpoints needs older pieces too. Each base therefore first has the store write out the kept pieces that are about to leave the ring, as a spill does. That is why
-the trial wrote 4.15 bytes for each byte put, against 3.94. If that hurts, let a full ring begin a new file, and let those files be the kept copy, for an estimated 2.5.
-
-### The put
-
-| Where | Change |
-| --- | --- |
-| A new `wire/ring_writer.h` | One thread and one descriptor. It takes jobs from a small queue, calls `pwritev`, and raises a count on a futex. It also publishes its last error, and when its write began. Like the line threads, it is a loop round steps, so that the simulator can drive it |
-| `client/native/put.h`, `make_put` | After `queue_piece`, hand the piece to the writer, so that the copy runs beside the send. After `await_answer`, hand over the entry, and wait on the futex until the same deadline. Then `commit`. For a piece of one page or less, hand over both after the answer |
-| `client/native/` and `client/net/session.py` | A put that misses the deadline already passes to Python as a pending call. `Session._commit` waits for the writer's count in the same way, and reports a stall as `DisksStalled` does. The slot stays taken until the writer has reported |
-| `wire/line.h`, `land` | A granted piece goes to far's writer, which sends `Stored`. The queue's event and the writer share the body, so it needs a count of references. A revoked grant's piece may be stored and unanswered, which the pin already covers |
-| `FarHolder._put`, `NearHolder._put` | A put that Python serves goes to the same writer, and its answer waits for the report. Near writes only those that came by the log |
-| `FlowControl._limit` | One more bound: the first put whose slot a base still needs. Far tells near of its bases by a message like `FoldsBehind` |
-| A failed write | The rank or far says so, far revokes its grants, and `FarHolder._is_synced` holds for the rest of the epoch. The first synced put writes the whole shard |
-
-A rank that cannot open near's folder, as in a container, has no ring. Its puts go by the log, as they do without a segment.
-
-One choice is open, and should be timed first. Near could write its machine's copy from the slot, on a thread of its own. A model's process would then hold no lock and never
-block on a file system, and there would be one kind of writer. But all of a machine's copies would be made on the broker's cores, while the ranks' cores are idle.
-
-### The next start
-
-`Replica._read_disk` already loads the state on a worker thread, and `GetSnapshot` already brings the other holder's horizons before a rollback. Both grow by one step:
-
-1. Each holder waits for its rings' locks, unless the scheduler or `drain --lost` says that the machine is dead. It gives up as it does for an absent broker.
-2. It recovers its own state, by rule 7.
-3. The joiner sends its state with `GetSnapshot`. The source takes each `OutputState` from whichever holder has the later `next`, since a stream carries its own feeds, totals, cuts and digests.
-   It asks for the blobs that it lacks by `GetBlobs`, as it does for damaged ones.
-4. Only then does `note_loss` run. After one crash it finds nothing lost, so no reader is refused.
-5. Both holders write the snapshot, and remove the rings of earlier epochs once the epoch is active.
-
-`takeover.py` must link rings and bases too, though they are not only appended to. That is safe only because of rule 7. `launch/edits/stored_run.py`, `rewind` and `adopt` read a stopped
-folder's shards without a broker, so they need the same recovery, or must demand a start first.
-
-## A simpler form: logs of puts
-
-Most of the rules above exist because a ring overwrites. [`paths/put-logs.patch`](paths/put-logs.patch) appends instead, and takes [rule 33's sync](nothing-final-on-unsynced-puts.md) as its base.
-
-| | Rings | Logs of puts |
-| --- | --- | --- |
-| The base | A new kind of file | The shard's own log. Near asks for a sync every dozen steps, and no put waits for it |
-| Freeing room | Credit for each slot, and a size from the plan | A file is removed once the sync after it is on both disks |
-| Pieces that a checkpoint keeps | Spilled before they are overwritten | Written by that same sync |
-| A failover | The next epoch records where the rings end | An epoch begins with both snapshots on disk, as in a job today. Only its own files count |
-| A takeover | Safe only because each piece is checked twice | The files are only appended to, like all that `takeover.py` links |
-| The next start | Each holder recovers, and streams are chosen | The joiner lists its puts in `GetSnapshot`. The source applies both lists, and asks for the pieces that it lacks |
-| A copy | Into cached pages | Into new pages, at three to four times the cost. Renaming a spent file for reuse would remove that |
-
-In the patch every put of such a shard goes by the log, and both holders' Python hands it to a disk thread. That path is needed in any case, for replays and for ranks with no segment.
-
-In a job with `lost_reads = "accept"` and no checkpoints, timed in turns on 32 cores. Each figure is the median of three runs, with their range, in ms:
+Logs that were only appended to, with every put going by the log and both holders' Python, and with `lost_reads = "accept"`:
 
 | | `whole_job --steps 48`, a step | The brokers' processor time | The ranks' | `exchange small`, p50 |
 | --- | --- | --- | --- | --- |
 | Every put and get synced | 476 (456 to 490) | 5,725 | 2,762 | 49 (42 to 49) |
 | Logs of puts, all by Python | 185 (142 to 205) | 2,299 | 1,615 | 17 (15 to 17) |
 
-That is 0.39 of the synced step, where the aim is 0.25, and 0.35 of the small exchange, where it is 0.15. The gain includes the gets, which no longer sync and are native.
-The host held the processors back badly in three of the six runs, but not in the patch's slowest. The background syncs were not timed apart, and may be the cause of its spread.
+The host held the processors back badly in three of those six runs. The gain includes the gets, which no longer sync and are native.
 
-**Checked.** `--unclean` runs its odd seeds in a job, and its referee then lets one machine's crash take no put, and refuse no reader. Fifty such seeds found nothing, and
-`tests/simulator/test_put_logs.py` in the patch scripts each holder's crash and a failed write.
-With real processes, 130 steps were killed with SIGKILL, and one broker's logs of puts were removed. Every put was there, and a mean of 48 steps was whole, whichever of three brokers it was.
+## Rings or logs
 
-**What that run found.** The readers went on five to nine marked reads early, since their cursors on disk were as old as the last sync. The patch now moves a cursor up to its exact horizon,
-and one read is marked. A reader with `lost_reads = "accept"` has no exact horizon, so it still repeats up to two dozen reads, all marked.
+A ring is cheap because it writes over cached pages. A log is simple because it needs no credit for slots and no new kind of base. Renaming a spent file gives both.
+The writer thread's processor time for one record, in µs, on ext4 and a busy machine. Each is the median of three runs, and new files include their removal:
 
-**Left to do,** before it may be the default in a job:
+| Piece | New files, far | New files, near | Written over, far | Written over, near | Near by `sendfile`, new and written over |
+| --- | --- | --- | --- | --- | --- |
+| 8 KiB | 22 | 24 | 6 | 7 | 35, 11 |
+| 192 KiB | 111 | 86 | 29 | 22 | 224, 90 |
+| 1.5 MiB | 518 | 530 | 240 | 179 | 1,518, 539 |
 
-1. The native path. Far's `land` and the rank's `make_put` each get a writer thread, as in the table above. A record could then be the put's frame as it was sent.
-   Each writer has files of its own, and near removes a rank's by `PutSyncs.saved`.
-2. The next start must wait for both holders, as a synced shard's does. Today a shard in memory goes on without an absent holder after `lost`, which here may be the one that did not crash.
-   `Placement.synced` is read in 16 places that need this thought, among them the Slurm policy's `loses_nothing`.
-3. A job's end now fences its ranks, and readers of 0.7.0's folders, `rewind` and the edits see only the synced state. Tests that set a job's variables expect a synced shard. None of them was run.
-4. Recovery holds all logged pieces in memory. `plan` does not count the files, and `down` leaves the last ones.
-5. A write that stalls is not reported to the ranks. An evicted machine's errors reach a holder only at its next write.
-6. `protocol/unsynced.m` has rings. Give it appends and removals first.
+So reuse alone gains a factor of two to four. It comes within twice the trial's ring, which took 3 to 4 µs and 92 to 138 µs with no hand-over between threads.
+The whole job writes about 360 MiB a step, counting both holders, so the copies' roofline is about 50 ms of processor time, or under 2 ms on 32 cores.
+This does not count writeback. A file that is removed within half a minute may never reach the disk, while one that is reused does. Only the whole job can show which matters more.
 
-## The order of work for rings
+| Other option | Why not |
+| --- | --- |
+| A ring of slots for each rank, with unsynced bases (`protocol/unsynced.m`, 6.4 million states) | It needs credit for each slot, a spill before a slot is overwritten, locks, and a record of where an epoch's rings end. It would spare the background sync |
+| The rank writes near's copy | A model's process would hold a broker's file, block on it, and need the broker's folder. Fencing, rotation and errors would exist twice. Not built, so not timed. It would use the ranks' idle cores |
+| Near writes beside far, and not after it | Its record would be unjudged, and need a second write to count. That is one more wake for each put, to save one copy's latency |
+| Near writes after the commit | The courier would show a put that only far's machine has written, and one crash would then refuse a reader |
+| `sendfile` from the rank's segment | Two to four times the cost of `pwritev` from near's mapping, as above. It was the first form |
+| Write only when a machine falls silent | It lost 21 puts, and then all 20, in the two tests of a killed job |
+| Far writes only for the first node's ranks | A put is then only in far's memory once near's machine crashes |
+| Map the file, so that the slot is the file | A quota would reach the model as SIGBUS |
 
-1. `wire/ring.py`, the recovery as a pure function, and a test that tears the files at random.
-2. Rings in the simulator. Its disk already loses any subset of unsynced blocks, and `--unclean` kills a job with one, two or all machines. It needs an unsynced write, and a
-   referee that forgets nothing after one machine's crash.
-3. Python's path, whole, with `in_rings` set only by tests.
-4. The two native writers. Then turn it on, and time it.
-5. `gridlink doctor` times such writes, and a true power cut is tried on separate machines. One kernel cannot show it.
+## What is tested
+
+| | |
+| --- | --- |
+| The model | It holds for two steps and two losses, in 645,000 states, and for three steps and one loss, in 18.8 million. That takes five minutes. All ten variants are caught |
+| Random seeds | `python -m tests.simulator --job` puts any kind of run in a job, and drives the C writer's steps. The referee then counts a copy only once it is written, and lets one machine's crash take no put and refuse no reader. About 690 seeds in a job, of ten kinds, found one leak, which is fixed. Most ran before the last two fixes |
+| `tests/simulator/test_put_logs.py` | Each holder's crash, stall and failed write, for first and native puts. A stall of all disks, the bound, a stop, and the wait for an absent holder. Five mutations are noticed |
+| `tests/wire/test_put_writer.py` | The real thread on real files: order, failures, a takeover's mode, torn files and reuse. With the tests of a job's real brokers, they are clean under AddressSanitizer and UBSan |
+| Real processes | A killed job loses either holder's logs, and keeps 90 puts and their mean. The earlier trial of 130 steps holds without b0's or b1's logs, and gives no wrong value without any. Seven files of `tests/failover`, with 165 tests, passed with a job's variable set |
+| Existing tests | `make lint`, `tests/wire` and thirteen of the simulator's files pass. Of 76 tests of Slurm's losses, the first node, groups, a job and `doctor`, 62 pass, [three fail](#what-remains-before-it-may-be-the-default), and 11 were not reached |
+
+One existing test changed: `test_a_killed_srun_loses_no_put` no longer looks for the notice that each put is synced, since that notice is gone.
+
+## What went wrong on the way
+
+- **The first native form had no bound, and filled a disk.** The whole job with 29 ranks, on three overloaded cores, made files of 500 MB while its syncs lagged. Point 4 came from that.
+  The run went on through the full disk, and ended in good order.
+- **Removing a file at the next sync but one is unsound for direct puts.** Far may have written a put that near's sync lacks, and either disk may be the source. Files now go by near's count of what both disks have.
+- **Leaving synced puts out of the log lost their retries.** A retry that was no longer to be synced was answered while no disk had the put. A holder now counts such puts, and `next_time`'s query is synced. A reading found it, and no seed.
+- **A closed writer kept its callbacks, and so an ended epoch's pieces.** The simulator's check for leaks found it.
+- **A bad piece must not end a file.** A rank that has given a put up may change its slot while near copies it. The head has its own digest, so the reader steps over such a record.
+- **Readers went on five to nine reads early,** since their cursors on disk were as old as the last sync. One read is marked now. A reader with `lost_reads = "accept"` has no exact horizon, so it still repeats up to two dozen, all marked.
+
+## What remains before it may be the default
+
+Applying the patch makes it the default, so do these first.
+
+**Three tests of `tests/slurm/test_slurm_losses.py` fail, and are unchanged**
+
+- `test_the_brokers_of_an_aborted_step_start_again_in_place` shows a true regression. One node's loss aborts a step that five brokers share, so both holders of a shard die of one fault.
+  A synced shard went on from its disks, with its ranks. A logged one counts as lost, and every component starts again from its checkpoint. One with no checkpoints would end the job.
+  At first the job always ended, until a silent holder could be replaced once its partner had ended. The fix is to start from disks and logs within the generation, with no fence, when a
+  holder is back on the same boot of the same host. That needs the boot's id in the placement, cursors that may be a dozen steps behind living ranks, and the model and a simulated fault first.
+- `test_spares_replace_both_holders_of_a_synced_shard` and `test_puts_that_cannot_be_replayed_outlive_both_their_holders` lose both holders' machines, which is the promise that this design gives up.
+  They should set `durability = "disk"`, and get twins for logged shards, with a second reader. With that setting the first passes.
+  The second fails on three cores even without the patch: its viewer seems to make all its reads in the first job. So it says nothing about the patch yet.
+
+**Speed**
+
+1. Find the missing 50 ms. Time the whole job for 288 steps with `STEPS_A_SYNC` at 12 and 24, with `_SPARE_FILES` at 0, and with no sync and no bound. The last is unsafe, and shows the floor. Record the disk's bytes and the kernel's dirty pages.
+2. If the sync is the cause, write a *base* into the log instead: the frozen state and its totals, unsynced, naming its pieces by digest. Sync only when old pieces pin files.
+   The joiner must then offer its base, since the source's machine may be the one that crashed. `protocol/unsynced.m` has those rules.
+3. With checkpoints, let a full file become the kept copy by one `fdatasync`. That would bring the 4.4 bytes to an estimated 2.5.
+4. Time checkpoints, `"fail"`, `"prevent"`, `exchange blocks`, and 128 ranks to a broker, where one writer for a shard may be too few. Then rewrite `docs/performance.md`, and the README's line on jobs.
+
+**Safety**
+
+5. On NFS, a killed writer's last bytes may reach the server after the next job has read its files. Nothing waits for that. Each write is followed by `fstat`, which should flush it there, at the price of a sync. Neither was tried.
+   An eviction loses unsynced bytes before any write fails, and the manual must say so.
+6. The writer notices an heir only by the file's mode. On a file system with no modes it must check the name too, as `FolderDisk` does.
+7. A true power cut on separate machines, and a chaos record with killed jobs, and with stalled, full and failing disks. Chaos has no job mode yet. Nobody but the author has read the patch.
+8. `repro/jobs/24` and `28` were not run, and nor was a folder that 0.7.0 left after a killed Slurm job, beyond the stored fixtures.
+9. The whole suite, with the rest of `tests/slurm`, `tests/oasis` and the upgrade tests. ThreadSanitizer has not seen the writer. `doctor`'s new finding and the plan's new count have no tests of their own.
+
+**Room and memory**
+
+10. Recovery holds every logged piece in memory, spent ones too: up to 48 steps. It should list them, and read only those that it applies.
+11. A file ends only at a tick, so one may hold more than four steps, and the plan's 48 is no strict bound for fast steps. `plan` without `--dir` does not count the files.
+12. After one failed write, a shard syncs its puts until its next epoch, though the disk may have room again.
+13. Near has one more connection for each rank, which `doctor`'s limit of open files does not count.
 
 ## What the model leaves out
 
-It holds for three steps and one loss, in 6.4 million states. With moves, stalls and evictions together it holds for two steps and two losses, in 16 million.
-`make model` runs that with one loss.
-
-It has one rank and one output, so it does not check the choice by stream. It has no totals, no writes other than puts, and no reader. A stalled writer stalls only in the rank.
+`put_logs.m` has one rank and one output. It has no totals, readers, writes other than puts, torn records, stalls, evictions or lost disks, and it takes a kill to flush every living kernel.
