@@ -3,6 +3,39 @@
 Each sitting was on a fresh virtual machine with 32 AMD EPYC cores. The latest come first. [Performance](../docs/performance.md)
 has the commands, and the figures of I and later. Times are in ms, and every run is given, in order. No checked value was wrong.
 
+## The figures of 0.8.0
+
+N timed 6496d097, 0.7.0 (8ee006c2) and YAC 3.21 in turns, and no turn was a warm-up. All three ran under one separate driver of `benchmarks.whole_job`'s job, with 96 timed steps.
+YAC ran at the end of 0.7.0's turns. 0.7.0 has no `lost_reads`, so its two rows outside a job are the same runs.
+
+| Whole job | 0.8.0 | 0.7.0 | Ratio of medians | Side by side |
+| --- | --- | --- | --- | --- |
+| `together` | 44.8, 46.2, 51.1 | 95.7, 58.2, 60.8 | 0.76 | 0.47, 0.79, 0.84 |
+| In a job, `"accept"` | 359.6, 438.7, 463.4 | 390.6, 421.6, 435.7 | 1.04 | 0.92, 1.04, 1.06 |
+| Outside a job, `"accept"` | 48.1, 51.0, 50.6 | 108.5, 108.1, 112.1 | 0.47 | 0.44, 0.47, 0.45 |
+| Outside a job, the default `"fail"` | 137.7, 145.9, 151.1 | The same | **1.34** | 1.27, 1.35, 1.35 |
+| `together`, 128 ranks to a broker | 50.4, 54.5, 57.5 | 74.4, 73.5, 75.7 | 0.73 | 0.68, 0.74, 0.76 |
+| `together`, 29 ranks | 30.1, 33.2, 34.5 | 33.8, 31.2, 33.5 | 0.99 | 0.89, 1.06, 1.03 |
+
+YAC took 53.8, 55.9 and 58.5 with 977 ranks, and 35.5, 29.7 and 31.1 with 29.
+
+| Measure | Over | Ratio of medians | Side by side | Must | Aim |
+| --- | --- | --- | --- | --- | --- |
+| In a job, `"accept"` | 0.7.0 in a job | 1.04 | 0.92, 1.04, 1.06 | 0.25: **missed** | |
+| Outside a job, `"accept"` | 0.7.0 with `together` | 0.83 | 0.50, 0.88, 0.83 | 1.1: met | |
+| `together` | YAC | 0.83 | 0.83, 0.83, 0.87 | 0.7: **missed** | 0.5 |
+| `together`, 128 ranks to a broker | YAC | 0.97 | 0.94, 0.97, 0.98 | 0.85: **missed** | 0.6 |
+| In a job, `"accept"` | YAC | 7.8 | 6.7, 7.8, 7.9 | 1.0: **missed** | 0.7 |
+| `together`, 29 ranks | YAC | 1.07 | 0.85, 1.12, 1.11 | 1.0: **missed**, within the noise | 0.85 |
+
+- The cores waited **96**, 2 and 3 s for the host in 0.7.0's turns, and 1, 1 and 2 s in the new code's. That probably explains 0.7.0's 95.7, which was the first run of all.
+- Puts in a job are still synced. [The logs that would end that](rings.md) are a patch.
+- **The default `"fail"` is a third slower than 0.7.0, in every turn.** [Its cause](horizons-in-place-of-digests.md#what-it-costs) is probably the call to near in each get, which also keeps the get from being native.
+- Not timed in N: a job with 128 ranks to a broker, `"prevent"`, forced packets, `exchange small`, the critical path, working models, the bindings, failover and `benchmarks.wide`.
+  The manual's figure for forced packets is from [the native calls' entry](native-calls.md#gets-that-gave-up-on-their-packets).
+
+[Sixty separate machines](where-the-time-goes.md#against-070-on-the-same-machines) showed less processor time than 0.7.0, but no shorter step.
+
 ## The figures of 0.6.0
 
 K timed 32c2f0a and 0.5.0 in turns. L timed ac50e4d and YAC, and M 225da7b and YAC. 0.5.0's Python ran the new `critical_path` and `working`. No turn was a warm-up.
