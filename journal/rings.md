@@ -142,7 +142,7 @@ Applying the patch makes it the default, so do these first.
   holder is back on the same boot of the same host. That needs the boot's id in the placement, cursors that may be a dozen steps behind living ranks, and the model and a simulated fault first.
 - `test_spares_replace_both_holders_of_a_synced_shard` and `test_puts_that_cannot_be_replayed_outlive_both_their_holders` lose both holders' machines, which is the promise that this design gives up.
   They should set `durability = "disk"`, and get twins for logged shards, with a second reader. With that setting the first passes.
-  The second fails on three cores even without the patch: its viewer seems to make all its reads in the first job. So it says nothing about the patch yet.
+  The second fails on three cores even without the patch, where 0.7.0 passes: its viewer seems to make all its reads in the first job. So it says nothing about the patch yet.
 
 **Speed**
 
