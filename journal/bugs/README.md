@@ -1111,3 +1111,4 @@ Each note says how a bug showed, its cause, and its fix. [Known issues](../../RE
 - [A replaced life used an answer that had come between its polls](waits2-01-late-delivery-to-a-replaced-life.md)
 - [A poll that was given up made other ranks' gets fail at once](waits2-02-poll-that-was-given-up.md)
 - [A get raised `PeerLost` for a producer that was back](waits2-03-stale-verdict.md)
+- [A trial under 0.6.0 recorded a job that the run had made without recording](a-trial-of-0-6-0-recorded-a-job-that-the-run-had-not.md)

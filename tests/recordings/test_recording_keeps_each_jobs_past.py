@@ -14,6 +14,7 @@ from tests.harness import cli, wait_until
 from tests.support.archive.adoption import adopt
 from tests.support.archive.restored_jobs import restore
 from tests.support.edits.editing import edit
+from tests.support.verdict import open_bug, outcome, promised
 
 EDGES = np.linspace(0, 360, 5), np.linspace(-90, 90, 3)
 GRID = gridlink.Grid.rectilinear(*EDGES)
@@ -237,6 +238,8 @@ def test_frames_that_0_6_0_replaced_stay_only_in_the_history_that_replaced_them(
         shutil.copytree(run.dir, tmp_path / "newer", symlinks=True)
         recorded_job(run.up(), air, 16, 24, value=200)
     as_left_by_0_6_0(run, tape)
+    if has_gone_on:  # The user vouches for the frames.
+        (tape / "rewound").rename(tmp_path / "rewound")
     if "upgraded" in history:
         adopt(run, tape)
     shutil.rmtree(tmp_path / "newer/archive-folders")
@@ -254,3 +257,60 @@ def test_frames_that_0_6_0_replaced_stay_only_in_the_history_that_replaced_them(
     else:
         with pytest.raises(gridlink.DataLost):
             read(air(since=8), 8, 16)
+
+
+@pytest.mark.parametrize("restored", ["the first history", "the second"])
+def test_frames_that_an_earlier_job_of_0_6_0_replaced_are_not_taken_on_trust(
+    start_run, air, tmp_path, restored
+):
+    """The two cases leave the same files, and only in the second are the frames the run's own."""
+    tape = tmp_path / "tape"
+    first = recorded_job(run := start_run(TEXT), air, 0, 8)
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    recorded_job(run.up(), air, 8, 16)
+    shutil.copytree(run.dir, tmp_path / "the first history", symlinks=True)
+    second = recorded_job(restore(run, tmp_path).up(), air, 8, 16, value=100)
+    shutil.copytree(run.dir, tmp_path / "the second", symlinks=True)
+    recorded_job(run.up(), air, 16, 24, value=200)
+    as_left_by_0_6_0(run, tape)
+    shutil.rmtree(tmp_path / restored / "archive-folders")
+    (tmp_path / restored).rename(tmp_path / "backup")
+    restore(run, tmp_path, adopts=False)
+    done = cli("adopt", "--dir", run.dir, tape)
+    assert done.returncode == 1 and "from t=8 on" in done.stderr and "rewound" in done.stderr
+    with pytest.raises(gridlink.ConfigError, match="Record into another folder"):
+        air(run.up())
+    assert (read(air(), 0, 8), read(air(since=8), 8, 16)) == (first, second)
+
+
+def test_frames_that_0_6_0_made_again_after_a_rewind_are_the_runs_own(start_run, air, tmp_path):
+    tape = tmp_path / "tape"
+    first = recorded_job(run := start_run(TEXT), air, 0, 16)[:2]
+    rewind(run, 8)
+    second = recorded_job(run.up(), air, 8, 16, value=100)
+    recorded_job(run.up(), air, 16, 24)
+    as_left_by_0_6_0(run, tape)
+    (tape / "history").write_text("1")
+    last = recorded_job(run.up(), air, 24, 32)
+    assert (read(air(), 0, 8), read(air(since=8), 8, 16)) == (first, second)
+    assert read(air(since=24), 24, 32) == last
+
+
+@open_bug("a-trial-of-0-6-0-recorded-a-job-that-the-run-had-not")
+def test_frames_that_only_a_trial_of_0_6_0_recorded_do_not_stay(start_run, air, tmp_path):
+    tape = tmp_path / "tape"
+    recorded_job(run := start_run(TEXT), air, 0, 8)
+    shutil.copytree(run.dir, tmp_path / "backup", symlinks=True)
+    put(run.up(), 8, 16)
+    with run.join("air", grid=GRID) as unrecorded:
+        own = read(unrecorded, 8, 16)
+    run.down()
+    shutil.copytree(run.dir, tmp_path / "newer", symlinks=True)
+    recorded_job(restore(run, tmp_path).up(), air, 8, 16, value=100)
+    as_left_by_0_6_0(run, tape)
+    shutil.rmtree(tmp_path / "newer/archive-folders")
+    (tmp_path / "newer").rename(tmp_path / "backup")
+    adopt(restore(run, tmp_path, adopts=False), tape)
+    recorded_job(run.up(), air, 16, 24)
+    got = outcome(read, air(since=8), 8, 16)
+    promised(isinstance(got, gridlink.DataLost) or got == own, f"{got} for {own}")

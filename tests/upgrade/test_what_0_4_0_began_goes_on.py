@@ -178,6 +178,20 @@ def test_edges_past_a_turn_go_on_after_edits_and_their_reader_is_warned(run, cap
     assert "land.in goes on as Gridlink 0.4.0 began it" in caplog.text
 
 
+@pytest.mark.parametrize("way", ["an edit", "two edits"])
+def test_a_reader_that_makes_no_get_until_after_an_edit_gets_no_new_step(run, way):
+    read_air(run, [1, 2])
+    with run.join("sun", grid=globe(8, 4)) as sun:
+        sun.put("out", 2, {"x": np.full((4, 8), 2.0)})
+    for reader in ["one", "another"][: 1 + (way == "two edits")]:
+        assert (done := edit(run, reader)).returncode == 0, done.stderr
+    grid = gridlink.Grid.rectilinear(*PAST_A_TURN)
+    with run.join("sun", grid=globe(8, 4)), run.join("land", grid=grid) as link:
+        np.testing.assert_allclose(link.get("in", 1, timeout=60)["x"].filled(0), 1)
+        with pytest.raises(gridlink.ConfigError, match="--keep-old-grid"):
+            link.get("in", 2, timeout=60)
+
+
 def test_an_edit_corrects_kept_weights_once_no_saved_step_would_lack_cells(run, caplog):
     assert "needs values of ocean that were not kept" in edit(run, "early").stderr
     run.file.write_text(run.file.read_text().partition("[components.early]")[0])

@@ -49,6 +49,18 @@ def are_old_grids_accepted(folder: RunFolder) -> bool:
     return (folder.path / _ACCEPTED).exists()
 
 
+def note_limits(folder: RunFolder, limits: Mapping[str, int]) -> None:
+    """Record the limits of the outputs that have none yet, before an edit hides them."""
+    if limits.keys() - (noted := noted_limits(folder)).keys():
+        write_whole(folder.path / _LIMITS, msgspec.json.encode({**limits, **noted}), 0o666)
+
+
+def noted_limits(folder: RunFolder) -> dict[str, int]:
+    with suppress(FileNotFoundError, msgspec.DecodeError):
+        return msgspec.json.decode((folder.path / _LIMITS).read_bytes(), type=dict[str, int])
+    return {}
+
+
 class OldGridLimit:
     """Refuses the calls that would take a rank with a wrong grid past the saved steps."""
 
@@ -75,7 +87,7 @@ class OldGridLimit:
     def _first_unsaved(self) -> dict[str, int]:
         """By output, the first put that any rank lacked when this release took the run over.
 
-        That is recorded, since an edit would otherwise let the reader go further.
+        After an edit the shards count every saved put as such, so the edit's note holds.
         """
         from gridlink.client import admin
 
@@ -84,13 +96,10 @@ class OldGridLimit:
             for output in rank.outputs:
                 key, time = f"{rank.component}.{output}", rank.inherited.get(output, 0)
                 found[key] = min(time, found.get(key, time))
-        file, recorded = self._folder.path / _LIMITS, {}
-        with suppress(OSError, msgspec.DecodeError):
-            recorded = msgspec.json.decode(file.read_bytes(), type=dict[str, int])
-        if found.keys() - recorded.keys():
-            with suppress(OSError):  # A full disk must not keep saved steps from being read.
-                write_whole(file, msgspec.json.encode(found | recorded), 0o666)
-        return {key: min(time, recorded.get(key, time)) for key, time in found.items()}
+        with suppress(OSError):  # A full disk must not keep saved steps from being read.
+            note_limits(self._folder, found)
+        noted = noted_limits(self._folder)
+        return {key: min(time, noted.get(key, time)) for key, time in found.items()}
 
     def _refuse(self) -> None:
         raise ConfigError(

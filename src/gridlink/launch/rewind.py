@@ -7,7 +7,12 @@ from functools import partial
 from msgspec.structs import replace
 
 from gridlink.client import admin
-from gridlink.client.old_grids import accept_old_grids, are_old_grids_accepted
+from gridlink.client.old_grids import (
+    accept_old_grids,
+    are_old_grids_accepted,
+    note_limits,
+    noted_limits,
+)
 from gridlink.cluster.rewinding import account, choose_cut, earlier_cuts, refuse_lost
 from gridlink.errors import ConfigError
 from gridlink.launch import local, locks, map_digests
@@ -136,6 +141,7 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
             run = Edit(source.view.spec, source, Joins()).write(draft, keeps_earlier=False)
             draft.create(replace(manifest, run=run, seeds=[]))
             map_digests.copy(source.folder, draft)
+            note_limits(draft, source.first_own_puts() | noted_limits(parent))
             if are_old_grids_accepted(parent):
                 accept_old_grids(draft)
             for note in parent.path.glob("*.origin"):  # A stand-in's time 0.

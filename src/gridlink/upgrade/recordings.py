@@ -13,7 +13,7 @@ A life signed for the frames of an abandoned writer if it went on to compare the
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -85,6 +85,22 @@ def converted(
     stretches = zip(found.values(), ends, strict=True)
     page.stretches = [replace(s, last=min(end, last)) for s, end in stretches if s.first <= last]
     return page
+
+
+def refuse_unsigned_replacements(root: Path, page: Page, replaced: Mapping[int, int]) -> None:
+    """Refuse frames that replaced another history's, if nothing tells which history wrote them.
+
+    `replaced` has the first read of each replacement that no rewind explains, with its time.
+    """
+    unsigned = [each for each in page.stretches if each.start == EARLIER]
+    reads = [t for t, time in replaced.items() if any(time <= each.last for each in unsigned)]
+    if reads and any((root / note).exists() for note in ("run", ".life")):
+        raise ConfigError(
+            f"The frames in {root} from t={min(reads)} on replaced those of another history, as "
+            "after a restored backup. The release that wrote them did not note whose they are. "
+            "Record into another folder: this one still replays. If you know that this run made "
+            f"them, move {root / 'rewound'} away instead."
+        )
 
 
 def refuse_another_runs(folder: RunFolder, root: Path) -> None:

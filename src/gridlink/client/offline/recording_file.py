@@ -18,6 +18,7 @@ data.
 
 import os
 import shutil
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -108,6 +109,14 @@ def first_replaced(root: Path, coupling: Coupling, since: int) -> int | None:
     """The first read that has moved to `rewound/` since that moment, in nanoseconds."""
     reads = [read for track in Track.every(root, coupling) for read in track.cuts_since(since)]
     return min(reads, default=None)
+
+
+def replacements(root: Path, coupling: Coupling) -> Counter[int]:
+    """For each read, how often any track's frames have moved to `rewound/` from that one on."""
+    found = Counter[int]()
+    for track in Track.every(root, coupling):
+        found |= Counter(track.cuts_since(0))
+    return found
 
 
 def take_back(root: Path, coupling: Coupling, first: int) -> None:

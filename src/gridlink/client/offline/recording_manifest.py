@@ -4,6 +4,7 @@ Frames move only when the run records into the folder again. Until then it repla
 it has, whatever becomes of the run.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -17,11 +18,17 @@ from gridlink.client.offline.recording import read_label
 from gridlink.client.offline.recording_file import (
     end_of_frames,
     first_replaced,
+    replacements,
     take_back,
     take_back_coverages,
 )
 from gridlink.config.coupling import Coupling, gets_of
-from gridlink.upgrade.recordings import converted, origins, refuse_another_runs
+from gridlink.upgrade.recordings import (
+    converted,
+    origins,
+    refuse_another_runs,
+    refuse_unsigned_replacements,
+)
 from gridlink.util.fence import Fence, as_visitor
 from gridlink.util.outside import manifest
 from gridlink.util.outside.claims import Claim, Claimant
@@ -61,12 +68,22 @@ class _Frames:
         if not (self.root / self.coupling.name).exists():
             return None
         refuse_another_runs(self.folder, self.path)
-        return self.converted_page()
+        return self.first_page()
 
     def stored_page(self) -> Page | None:
         """The frames themselves tell how far the latest start came."""
         if page := manifest.read(self.root, self.coupling.name):
             page.extend(self._last())
+        return page
+
+    def first_page(self) -> Page:
+        """For frames that have never had one."""
+        page, replaced = self.converted_page(), replacements(self.root, self.coupling)
+        for cut in page.rewinds:
+            replaced -= Counter(
+                {self.coupling.first_after(cut), self.coupling.first_abandoned(cut)}
+            )
+        refuse_unsigned_replacements(self.path, page, {t: self.time_of(t) for t in replaced})
         return page
 
     def converted_page(self) -> Page:
@@ -125,7 +142,7 @@ def adopt(folder: RunFolder, claimant: Claimant, path: Path) -> list[str]:
     def work(name: str, fence: Fence) -> None:
         frames, past = _inputs(folder, claimant, path, fence.root)[name], claimant.past()
         try:
-            page = frames.stored_page() or frames.converted_page()
+            page = frames.stored_page() or frames.first_page()
         except DamagedManifest:
             page = frames.converted_page()
             page.stretches = [replace(s, rewinds=len(past.rewinds)) for s in page.stretches]

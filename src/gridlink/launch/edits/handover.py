@@ -12,6 +12,7 @@ from os.path import basename
 
 from msgspec.structs import replace
 
+from gridlink.client.old_grids import note_limits
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.config.coupling import couplings
 from gridlink.config.edits.effects import other_edits, refuse_at_sight
@@ -107,6 +108,7 @@ def hand_over(folder: RunFolder, source: StoredRun, edit: Edit) -> None:
     """`source` is the folder's present state, or an earlier one."""
     draft = RunFolder(folders.draft_of(folder))
     folders.remove(draft.path)
+    note_limits(folder, source.first_own_puts())
     try:
         draft.write_manifest(replace(folder.manifest(), run=edit.write(draft)))
         if source.folder is folder:

@@ -38,7 +38,12 @@ from gridlink.plan import codec
 from gridlink.plan.footprint import footprint, is_sound
 from gridlink.plan.registration import Registration, has_same_cells
 from gridlink.plan.schedule import ShardSchedule
-from gridlink.plan.vectors_and_totals import plan_name, stored_revisions, todays_revision
+from gridlink.plan.vectors_and_totals import (
+    latest_revision,
+    plan_name,
+    stored_revisions,
+    todays_revision,
+)
 from gridlink.wire import heirs
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -389,6 +394,16 @@ class StoredRun:
             has_joined = self.has_joined(component)
             self._ranks[component] = (self.members if has_joined else self._rejoined)(component)
         return self._ranks[component]
+
+    def first_own_puts(self) -> dict[str, int]:
+        """By output, the first put that any rank lacked when this release took the run over."""
+        today, found = latest_revision(*self.view.couplings.values()), dict[str, int]()
+        for state in self.states.values():
+            for name, _, member in state.everyone():
+                for output, stream in member.streams.items():
+                    time = stream.inherited if state.revision == today else stream.next
+                    found[f"{name}.{output}"] = min(time, found.get(f"{name}.{output}", time))
+        return found
 
     def feeds(self, coupling: Coupling) -> dict[int, Retention]:
         """By the producer's rank."""
