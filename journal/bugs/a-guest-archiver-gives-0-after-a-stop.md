@@ -9,4 +9,6 @@ A stop drops every guest. An archiver then has to know whether the run had saved
 The record came from whichever launcher asked for the stop. Now the coordinator takes it from the holders, which report each output's first unsaved put
 as they write their shards, at every stop. The archiver checks wherever the stop finds it, and with no record it exits with 1.
 
-A put that is saved between that report and the holders' halt is not in the record. Only `gridlink down` during a run leaves such a put.
+That first fix left a fourth case. Holders go on serving while they write their shards, so `gridlink down` during a run saved puts after that
+report: three in the simulator's test. The launcher's last status, to which the archiver fell back, was older still. The holders now report as they
+halt, and the greater of a shard's two reports counts, since the next job may go by either disk. The archiver waits for that record, and uses no status.

@@ -1,5 +1,7 @@
 """A stop succeeds only on what the brokers report in it, and waits for what is under way."""
 
+from math import inf
+
 import pytest
 from greenlet import getcurrent
 
@@ -8,6 +10,7 @@ from gridlink.errors import NotSaved
 from gridlink.wire import messages as m
 from tests.simulator import faults
 from tests.simulator.clock import Thread, sleep
+from tests.simulator.scenario import OUTPUT
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, far_holder, holding, one_way
 from tests.simulator.world import World
 from tests.support.simulator.stopping import alive, with_brokers
@@ -102,3 +105,22 @@ def test_a_stop_waits_for_a_seed_to_vote_or_names_it(rejoins):
         assert outcome == [None] if rejoins else "seed b2 has not rejoined" in str(outcome[0])
 
     with_brokers(script)
+
+
+def test_the_record_of_a_stop_has_the_puts_that_were_saved_during_it():
+    """A guest archiver goes by it to tell whether it lacks a saved step."""
+
+    def script(world):
+        world.start()
+        after(world, OCEAN, "put", 3)
+        view, world.fenced = world.brokers["b0"].node.view, inf
+        with holding(world, m.Flushed, lambda _, sent: sent.shard == HOME) as held:
+            outcome = stopping(world)
+            expect(lambda: len(held) == 2)
+            reached = world.referee.saved[OCEAN]
+            expect(lambda: world.referee.saved[OCEAN] > reached + 2)
+        expect(lambda: outcome and not alive(world))
+        acknowledged = min(t for key, t in world.referee.saved.items() if key[0] == "ocean")
+        assert acknowledged <= view.run.unsaved[f"ocean.{OUTPUT}"] <= acknowledged + 1
+
+    World(one_way(steps=400), seed=0).play(script)

@@ -68,8 +68,8 @@ class Stopping:
         self._asked: set[tuple[Broker, str, int]] = set()
         self._flushed: dict[tuple[int, str], LogIndex] = {}
         """What each life is known to have on disk of each shard."""
-        self._unsaved: dict[str, dict[str, int]] = {}
-        """By shard, what its last report had for `RunRecord.unsaved`."""
+        self._unsaved: dict[tuple[Holder, str], dict[str, int]] = {}
+        """What each life had of each shard when it stopped serving, as in `RunRecord.unsaved`."""
         self._voters: set[int] = set()
         """The lives that have been seen to vote. One slow answer of etcd's takes no record away."""
         self.told: set[str] = set()
@@ -95,7 +95,12 @@ class Stopping:
 
     def flushed(self, broker: Broker, flushed: m.Flushed) -> None:
         self._flushed[broker.holder.life, flushed.shard] = flushed.log_index
-        self._unsaved[flushed.shard] = flushed.unsaved
+        self._brokers.changed = True
+
+    def halted(self, broker: Broker, halted: m.Halted) -> None:
+        broker.disks, broker.stored = halted.disks, True
+        self._unsaved |= {(broker.holder, shard): each for shard, each in halted.unsaved.items()}
+        self.told.add(broker.holder.name)
         self._brokers.changed = True
 
     def prepare(self) -> None:
@@ -114,15 +119,22 @@ class Stopping:
             return
         request = self.request
         run = replace(view.run, stopping=True, failed=request.failed, finished=request.finished)
-        run = replace(run, cut_short=request.cut_short, unsaved=self._first_unsaved())
-        self._publish("run", replace(run, lost=self._lost, job=None))
+        self._publish("run", replace(run, cut_short=request.cut_short, lost=self._lost, job=None))
         brokers.changed = True
 
-    def _first_unsaved(self) -> dict[str, int]:
-        found: dict[str, int] = {}
-        for unsaved in self._unsaved.values():
-            found |= {key: min(t, found.get(key, t)) for key, t in unsaved.items()}
-        return found
+    def _record_unsaved(self) -> None:
+        """Puts go on until the holders halt. The next job may go by either holder's disk."""
+        view, found = self._view, dict[str, int]()
+        for shard, placement in view.placements.items():
+            keys = [(holder, shard) for holder in placement.complete]
+            reports = [self._unsaved[key] for key in keys if key in self._unsaved]
+            if keys and not reports:
+                return
+            for output in set().union(*reports):
+                time = max(report.get(output, 0) for report in reports)
+                found[output] = min(time, found.get(output, time))
+        unsaved = dict(sorted(found.items()))
+        self._publish("run", replace(view.run, unsaved=unsaved, unsaved_in=view.run.generation))
 
     def finish(self) -> None:
         """Record how far each shard got, unless brokers are still writing."""
@@ -183,8 +195,11 @@ class Stopping:
             )
         if self.failure and (self.lingers() or self._has_paused()):  # It may yet show its copy.
             self.over, self.failure = False, None
-        elif not self.failure:
-            self._publish("run", replace(run, saved_in=run.generation))
+            return
+        if run.unsaved_in != run.generation:
+            self._record_unsaved()
+        if not self.failure:
+            self._publish("run", replace(self._view.run, saved_in=run.generation))
 
     def _repeatable(self, uncopied: set[str]) -> str:
         """Not if a living broker's disk has failed, or the user has to restore or rewind."""

@@ -25,8 +25,8 @@ class StopNote(Struct, frozen=True, kw_only=True):
     lost: bool = False
     """It was its loss."""
     cut_short: bool = False
-    unsaved: dict[str, int] = {}
-    """As in `RunRecord`."""
+    unsaved: dict[str, int] | None = None
+    """As in `RunRecord`, if this stop has recorded it."""
     error: str = ""
     """Why this machine's supervisor gave up, if it did."""
     generation: int = 0
@@ -46,7 +46,7 @@ def of(run: RunRecord, components: Mapping[str, ComponentRecord]) -> StopNote:
         failed=run.failed,
         lost=run.lost,
         cut_short=run.cut_short,
-        unsaved=run.unsaved,
+        unsaved=run.unsaved if run.unsaved_in == run.generation else None,
         generation=run.generation,
         rewinds=run.rewinds,
         detached=tuple(name for name, each in components.items() if each.detached),

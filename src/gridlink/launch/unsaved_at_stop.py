@@ -3,46 +3,41 @@
 import time
 from contextlib import suppress
 
-from gridlink.client import admin
 from gridlink.client.link import Link
 from gridlink.errors import ConfigError
-from gridlink.launch import stop_note
+from gridlink.launch import locks, stop_note
+from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.wire.folder import RunFolder
-from gridlink.wire.status import Status
 
-_PAUSE = 0.1
+_PAUSE = 0.2
 
 
 def unsaved_at_stop(folder: RunFolder, link: Link) -> dict[str, int] | None:
     """By "component.output", the first put not saved. None if this machine has no record of it.
 
-    A broker of shares writes its note as it exits, so a guest may hear of the stop before that.
+    A guest hears of the stop as it begins, and the record is made once the holders have halted.
     """
-    deadline = time.monotonic() + link.run.lost
+    began = time.monotonic()
     while True:
-        is_over = folder.stopped_file.exists() or time.monotonic() > deadline
-        if (found := _recorded(folder, link)) is not None or is_over:
+        waited = time.monotonic() - began
+        if locks.running(folder):
+            is_over = waited > link.run.stalled
+        else:
+            is_over = folder.stopped_file.exists() or waited > link.run.lost
+        if (found := _recorded(folder, link._session.generation)) is not None or is_over:
             return found
         time.sleep(_PAUSE)
 
 
-def _recorded(folder: RunFolder, link: Link) -> dict[str, int] | None:
-    generation = link._session.generation
+def _recorded(folder: RunFolder, generation: int) -> dict[str, int] | None:
+    """Brokers that keep the coordinator's records in the folder write no note."""
     for file in folder.resumed_file, folder.stopped_file:
         if (note := stop_note.in_file(file)).generation >= generation:
             return note.unsaved
-    with suppress(ConfigError):
-        if (status := admin.last_status(folder)).generation >= generation:
-            return _in_status(status, link)
+    with suppress(ConfigError, OSError):  # The coordinator may still be writing.
+        if (
+            folder.store_file.exists()
+            and (run := StoredRun(folder).view.run).unsaved_in >= generation
+        ):
+            return run.unsaved
     return None
-
-
-def _in_status(status: Status, link: Link) -> dict[str, int]:
-    unsaved: dict[str, int] = {}
-    for rank in status.ranks:
-        is_busy = rank.state != "closed" or rank.time is not None  # Or nobody needed its puts.
-        spec = link.run.components.get(rank.component)
-        for output in spec.outputs if spec and is_busy else ():
-            key, t = f"{rank.component}.{output}", rank.outputs.get(output, 0)
-            unsaved[key] = min(t, unsaved.get(key, t))
-    return unsaved
