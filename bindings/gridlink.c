@@ -354,6 +354,10 @@ gridlink_status gridlink_rank(gridlink_link *link, int *rank, int *ranks) {
                          link);
 }
 
+gridlink_status gridlink_vouch(gridlink_link *link) {
+    return gridlink_call(NULL, NULL, "vouch", "(O&)", handle_of, link);
+}
+
 gridlink_status gridlink_explain(gridlink_link *link, const char *reason) {
     return gridlink_call(NULL, NULL, "explain", "(O&O&)", handle_of, link, text_of, reason);
 }

@@ -72,7 +72,7 @@ module gridlink
     generic :: checkpoint => checkpoint_int32, checkpoint_int64
     generic :: attach => attach_one, attach_several
     procedure :: restart_time, end_time, next_time, close, window, budget, has_sources, explain, timing
-    procedure :: detach, detached, repeated, part_fraction, coverage, levels => link_levels
+    procedure :: vouch, detach, detached, repeated, part_fraction, coverage, levels => link_levels
     procedure :: abort => link_abort, component => link_component
     procedure :: rank => link_rank, ranks => link_ranks
     procedure, private :: attach_one, attach_several
@@ -504,6 +504,13 @@ contains
     call settle(c_rank(link%handle, rank, ranks), status)
     link_ranks = ranks
   end function
+
+  !> Lets this rank's saved puts be read, although a replay differed and no put or get follows.
+  subroutine vouch(link, status)
+    class(gridlink_link), intent(in) :: link
+    integer, intent(out), optional :: status
+    call settle(c_vouch(link%handle), status)
+  end subroutine
 
   !> Tells whoever waits for this rank why it is slow. An empty reason takes that back.
   subroutine explain(link, reason, status)

@@ -201,6 +201,8 @@ GRIDLINK_CHECKED gridlink_attach(gridlink_link **link, const char *name, const c
 /* The component's name lasts until the link is closed. */
 GRIDLINK_CHECKED gridlink_component(gridlink_link *link, const char **component);
 GRIDLINK_CHECKED gridlink_rank(gridlink_link *link, int *rank, int *ranks);
+/* Lets this rank's saved puts be read, although a replay differed and no put or get follows. */
+GRIDLINK_CHECKED gridlink_vouch(gridlink_link *link);
 /* Tells whoever waits for this rank why it is slow. An empty reason takes that back. */
 GRIDLINK_CHECKED gridlink_explain(gridlink_link *link, const char *reason);
 /* Seconds spent in the model, waiting, and inside Gridlink, and the model time that they cover. */

@@ -282,6 +282,11 @@ module gridlink_c
       integer(c_int), intent(inout) :: rank, ranks
     end function
 
+    integer(c_int) function c_vouch(link) bind(c, name="gridlink_vouch")
+      import
+      type(c_ptr), value :: link
+    end function
+
     integer(c_int) function c_explain(link, reason) bind(c, name="gridlink_explain")
       import
       type(c_ptr), value :: link

@@ -40,8 +40,16 @@ does not count as a holder, an own mask is made a view.
 The same search ends a needless refusal. `np.ma.array(plain[1:-1])` has the same objects as a maskless `big[1:-1]`, but no other masked array has its values.
 It is searched for once, at its first missing cell. After `gc.freeze` the search cannot see all arrays, so that array is refused as before.
 
-**What stays.** An array that is given `mask=sst.mask` after a get follows later gets. It asked to share, and may mean to follow. A slice such as `(-sst)[0]` has the
-same objects, and follows too. So does a result that `gc.freeze` has hidden.
+**Borrowers.** At first only the holders of the very mask object got copies. An array that was given `mask=sst.mask`, or a slice such as `(-sst)[0]`, holds a
+view of it, as `sst[0]` does, and so it followed later gets. Now any doubt leads to the search, and whatever shares the mask but not the values gets a copy.
+
+| What the model keeps, while the mask changes | Searches |
+| --- | --- |
+| Nothing, or masked views such as `sst[1:-1]` | None, or one. The views that it finds are remembered, and the counts then allow for them |
+| A name for `sst.mask`, or a borrower at each step | One for each get, however many fields it has. A name may be lent at any time, and no count shows that |
+| A frame's field as `out` | The same, since its mask lies in one buffer with other fields |
+
+**What stays.** A borrower that `gc.freeze` has hidden follows later gets. It must have been made after the first get and before the freeze.
 
 ## A date that lags
 

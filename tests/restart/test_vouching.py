@@ -28,7 +28,6 @@ from tests.support.stories import (
     table,
     values,
 )
-from tests.support.verdict import open_bug, outcome, promised
 
 
 def put_other_values(link, t, **options):
@@ -258,31 +257,30 @@ def test_a_close_after_a_mismatch_vouches_for_no_other_output(story):
     air.abort()
 
 
-@open_bug("vouching/02")
 def test_nor_for_the_put_that_raised_though_the_model_then_asks_next_time(story):
-    run = story(pair(OCEAN), brokers=4)
+    run = story(table("timeouts", lost="3s") + pair(OCEAN), brokers=4)
     air = run.link("air", broker="b2")
     crash_apart(run), read(air, 0)
     put_other_values(ocean(run, 1), 10)
     with pytest.raises(gridlink.ReplayMismatch):
         put_other_values(south := ocean(run, 0), 10)
     south.next_time("out"), south.close()
-    found = outcome(air.get, "ocean", 10)
-    promised(isinstance(found, gridlink.PeerLost), "the frame mixes two lives")
+    with blames(gridlink.PeerLost, "ocean", 0, 10):
+        air.get("ocean", 10)
 
 
-@pytest.mark.parametrize("way", ["a later put", "a close", "a put after a mismatch"])
+@pytest.mark.parametrize("way", ["a later put", "a close", "a put after a mismatch", "vouch"])
 def test_a_rank_that_goes_on_past_its_saved_put_vouches_for_it(story, way):
     run = story(pair(OCEAN), brokers=4)
     air = run.link("air", broker="b2")
     crash_apart(run), read(air, 0)
     put(ocean(run, 1), 10, cells=NORTH)
     south = ocean(run, 0)
-    if way == "a put after a mismatch":
+    if way in ("a put after a mismatch", "vouch"):
         with pytest.raises(gridlink.ReplayMismatch):
             put_other_values(south, 10)
     get = awaits_vouching(run, Pending(read, air, 10))
-    south.close() if way == "a close" else put(south, 20, cells=SOUTH)
+    {"a close": south.close, "vouch": south.vouch}.get(way, lambda: put(south, 20, cells=SOUTH))()
     get.result()
 
 

@@ -44,7 +44,7 @@ class Rank(Process):
                 self._world.await_close(self)
                 self.is_closing = True
                 if self._has_differed:  # Or else its close would pass for giving up.
-                    self._call(self.link.next_time, OUTPUT)
+                    self._call(self.link.vouch)
             self.finished = True
             is_stopped = self._world.fenced == inf  # Its close has then left the disks to `down`.
             if not (is_stopped or self.key[0] in self._world.detached):

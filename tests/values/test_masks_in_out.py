@@ -152,7 +152,8 @@ def test_what_was_computed_from_an_array_keeps_its_mask_while_views_follow(reade
     first = reader.get()
     reader.fills(sst := OWN[made]() if made in OWN else first)
     for _ in range(2):
-        results = [-sst, abs(sst), np.exp(sst), np.ma.exp(sst), sst.round()]
+        results = [-sst, abs(sst), np.exp(sst), np.ma.exp(sst), sst.round(), (-sst)[0]]
+        results += [np.ma.array(np.zeros(SHAPE), mask=sst.mask), (-sst).T[::-1]]
         before = [*map(as_list, results)]
         views, masks = [sst[:], sst.squeeze()], [sst.mask, np.ma.getmask(sst)]
         reader.fills(sst)
@@ -161,15 +162,33 @@ def test_what_was_computed_from_an_array_keeps_its_mask_while_views_follow(reade
         assert [each.tolist() for each in masks] == [sst.mask.tolist()] * 2
 
 
-def test_the_heap_is_not_searched_for_views_or_for_a_mask_that_stays(reader_of, monkeypatch):
-    reader = reader_of("direct", 4)
+def test_the_heap_is_not_searched_for_known_views_or_for_a_mask_that_stays(reader_of, monkeypatch):
+    reader = reader_of("direct", 7)
     reader.get()
     reader.fills(sst := np.ma.masked_all(SHAPE))
-    monkeypatch.delattr(gc, "get_referrers")
-    _views = sst[0], sst.mask
+    row = sst[0]
     reader.fills(sst)
-    sst.mask, _result = field(3).mask, -sst
+    with monkeypatch.context() as patch:
+        patch.delattr(gc, "get_referrers")
+        reader.fills(sst)
+        sst.mask, result = field(4).mask, -sst
+        reader.fills(sst)
+    del result
+    like_the_row = np.ma.array(np.zeros(row.shape), mask=row.mask)
+    before = as_list(like_the_row)
     reader.fills(sst)
+    assert as_list(like_the_row) == before and as_list(row) == as_list(sst[0])
+
+
+def test_a_borrower_and_its_own_views_go_on_sharing_their_mask(reader_of):
+    reader = reader_of("direct", 3)
+    reader.get()
+    reader.fills(sst := np.ma.masked_all(SHAPE))
+    flux = np.ma.array(np.zeros(SHAPE), mask=sst.mask)
+    last_row = flux[-1]
+    reader.fills(sst)
+    flux[-1, 0] = np.ma.masked
+    assert last_row.mask[0] and as_list(sst) == as_list(field(2))
 
 
 def test_a_parent_that_the_collector_hides_is_not_taken_for_absent(reader_of):

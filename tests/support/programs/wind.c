@@ -91,6 +91,7 @@ int main(void) {
     gridlink_check(gridlink_timing(link, &spent[0], &spent[1], &spent[2], &spent[3]));
     printf("timing: %g %g %g %g\n", spent[0], spent[1], spent[2], spent[3]);
     gridlink_check(gridlink_explain(link, "thinking"));
+    gridlink_check(gridlink_vouch(link));
     gridlink_check(gridlink_detached(link, &truths[0]));
     gridlink_check(gridlink_detach(link));
     gridlink_check(gridlink_detached(link, &truths[1]));

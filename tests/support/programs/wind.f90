@@ -56,6 +56,7 @@ program wind
   call link%timing(spent(1), spent(2), spent(3), spent(4))
   print "(a, 4es12.3)", "timing:", spent
   call link%explain("thinking")
+  call link%vouch()
   if (link%detached()) error stop "it has not detached yet"
   call link%detach()
   if (.not. link%detached()) error stop "it has detached"

@@ -202,6 +202,10 @@ def rank(joined: int) -> tuple[int, int]:
     return link.rank, link.spec.ranks
 
 
+def vouch(joined: int) -> None:
+    _live(joined).link.vouch()
+
+
 def explain(joined: int, reason: str) -> None:
     _live(joined).link.explain(_printable(reason))
 

@@ -77,9 +77,13 @@ class Vouching:
 
     def closing(self) -> None:
         """A close in good order begins. One that breaks off a replay vouches for no output."""
-        if self._replaying.isdisjoint(self.owed):
-            self._differed.clear()
-            self._vouch(dict.fromkeys(self.owed, m.ANY))
+        if not self._differed and self._replaying.isdisjoint(self.owed):
+            self.accept_all()
+
+    def accept_all(self) -> None:
+        """The model stands by all its saved puts, even one whose replay has raised."""
+        self._differed.clear()
+        self._vouch(dict.fromkeys(self.owed, m.ANY))
 
     def _left_behind(self, time: int) -> dict[str, int]:
         """What any put or get vouches for: the puts before a life's first call, or a mismatch."""

@@ -366,6 +366,9 @@ class ReplayLink(Link):
         """A recording is kept in any case."""
         self._detached = True
 
+    def vouch(self) -> None:
+        """Nobody reads a replay's puts."""
+
     def explain(self, reason: str) -> None:
         """Nobody waits for a replay."""
 

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from gridlink.client.dlpack import mark_changed, viewed_out
 from gridlink.client.frame import Frame, Out
 from gridlink.client.frame_pool import note_own_mask
-from gridlink.client.out.masks import may_set_mask
+from gridlink.client.out.masks import copy_masks_for_borrowers, may_set_mask
 from gridlink.client.out.overlap import check_apart
 from gridlink.config.coupling import Coupling
 from gridlink.errors import UsageError
@@ -84,11 +84,14 @@ class OutArrays:
             return
         self._owners = set()
         """The fields whose masked arrays have masks of their own, or will get them."""
+        changes = []
         for name, array in self._arrays.items():
             if isinstance(array, np.ma.MaskedArray):
                 missing = vars(frame[name])["_mask"] if name in frame else True
                 if may_set_mask(name, array, missing):
                     self._owners.add(name)
+                    changes.append((array, missing))
+        copy_masks_for_borrowers(changes)
 
     def fill(self, frame: Frame) -> None:
         """After `check`. An array whose field is too new for the frame is all missing."""

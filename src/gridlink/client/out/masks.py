@@ -6,14 +6,20 @@ mask only if nothing else can reach it, which reference counts show. See journal
 
 import gc
 from collections import Counter
+from functools import partial
 from typing import Any
+from weakref import ref
 
 import numpy as np
+from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
 from gridlink.client.frame_pool import Field, has_own_mask, note_own_mask
 from gridlink.errors import UsageError
 from gridlink.wire.reuse import is_unused
+
+_known_views: dict[int, tuple[list[ref[Field]], object]] = {}
+"""By the `id` of an array's own mask: the array's views, and what ends the entry with that mask."""
 
 
 def may_set_mask(name: str, array: Field, missing: NDArray[Any] | bool) -> bool:
@@ -22,7 +28,6 @@ def may_set_mask(name: str, array: Field, missing: NDArray[Any] | bool) -> bool:
     A mask that is found to be its own stays so, and views of it that are taken later follow it.
     """
     if has_own_mask(array):
-        _copy_mask_for_results(array, missing)
         return True
     if np.ma.getmask(array) is np.ma.nomask:
         if not _Graph(array).may_have_masked_parent():
@@ -48,33 +53,75 @@ def may_set_mask(name: str, array: Field, missing: NDArray[Any] | bool) -> bool:
     return False
 
 
-def _copy_mask_for_results(array: Field, missing: NDArray[Any] | bool) -> None:
-    """Before the mask changes, give a copy to each array that was computed from this one.
+def copy_masks_for_borrowers(changes: list[tuple[Field, NDArray[Any] | bool]]) -> None:
+    """Before these arrays get new masks, give copies to the arrays that have borrowed the old ones.
 
-    numpy gives `-sst` and `np.exp(sst)` the very mask of `sst`, whereas `sst[0]` has a view of it.
+    A borrower has values of its own, as `-sst` has, or `np.ma.array(flux, mask=sst.mask)`. A view
+    such as `sst[0]` shares the values too, and goes on sharing the mask.
     """
-    mask = [np.ma.getmask(array)]
-    if is_unused(mask, 0, own_views=1) or (mask[0] == missing).all():
-        return
-    for other in _other_masked_arrays(array)[0]:
-        if vars(other).get("_mask") is mask[0] and not np.may_share_memory(other, array):
-            vars(other)["_mask"] = mask[0].copy()
+    lenders = [
+        each for each, new in changes if _may_be_lent(each) and (_mask_of(each) != new).any()
+    ]
+    others = _masked_arrays()[0] if lenders else []
+    for array in lenders:
+        mask = np.ma.getmaskarray(array)
+        sharing = [e for e in others if e is not array and np.shares_memory(_mask_of(e), mask)]
+        views = [each for each in sharing if np.shares_memory(each, array)]
+        _detach(mask, [each for each in sharing if not np.shares_memory(each, array)])
+        _known_views[id(mask)] = [*map(ref, views)], ref(mask, partial(_forget_views, id(mask)))
+
+
+def _mask_of(array: Field) -> Any:
+    return vars(array)["_mask"]
+
+
+def _forget_views(key: int, _: object) -> None:
+    _known_views.pop(key, None)
+
+
+def _may_be_lent(array: Field) -> bool:
+    """Whether anything can reach its mask, besides the views that the last search found."""
+    known = _known_views.get(id(_mask_of(array)), ([], None))[0]
+    holders = [array, *(view for each in known if (view := each()) is not None)]
+    masks = [*{id(_mask_of(each)): _mask_of(each) for each in holders}.values()]
+    if masks[0] is np.ma.nomask:
+        return False
+    uses, owner = Counter(id(_mask_of(each)) for each in holders), [masks[0].base]
+    return not (
+        all(is_unused(masks, k, uses[id(masks[k])]) for k in range(len(masks)))
+        and is_unused(owner, 0, sum(each.base is owner[0] for each in masks))
+    )
+
+
+def _detach(mask: NDArray[Any], borrowers: list[Field]) -> None:
+    """They get one copy, so that a borrower and its own views go on sharing their mask."""
+    low, high = byte_bounds(mask)
+    memory = np.empty(high - low if borrowers else 0, bool)
+    for each in borrowers:
+        old = _mask_of(each)
+        new = np.ndarray(old.shape, bool, memory, old.ctypes.data - low, old.strides)
+        new[...] = old
+        vars(each)["_mask"] = new
 
 
 def _has_masked_relative(array: Field) -> bool:
     """Whether another masked array has some of its values, or might."""
-    others, are_all = _other_masked_arrays(array)
-    return not are_all or any(np.shares_memory(other, array) for other in others)
+    found, are_all = _masked_arrays()
+    return not are_all or any(each is not array and np.shares_memory(each, array) for each in found)
 
 
-def _other_masked_arrays(array: Field) -> tuple[list[Field], bool]:
+def _masked_arrays() -> tuple[list[Field], bool]:
     """Those of this process, and whether they are all. `gc.freeze` hides the ones made before it.
 
     This search takes about 10 ms, so it is made only where reference counts leave a doubt.
     """
-    found = gc.get_referrers(np.ma.MaskedArray, *np.ma.MaskedArray.__subclasses__(), type(array))
-    others = [e for e in found if issubclass(type(e), np.ma.MaskedArray) and e is not array]
-    return others, any(each is vars(np.ma) for each in found)  # That module is older than them all.
+    found = gc.get_referrers(*_with_subclasses(np.ma.MaskedArray))
+    arrays = [e for e in found if issubclass(type(e), np.ma.MaskedArray) and "_mask" in vars(e)]
+    return arrays, any(each is vars(np.ma) for each in found)  # That module is older than them all.
+
+
+def _with_subclasses(kind: type[Any]) -> list[type]:
+    return [kind, *(each for child in kind.__subclasses__() for each in _with_subclasses(child))]
 
 
 class _Graph:
