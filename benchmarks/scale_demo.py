@@ -41,7 +41,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--dir", type=Path, required=True, help="a folder for this machine's runs")
     add("--token-file", required=True)
     add("--couplers", nargs="+", metavar="NAME=PYTHON", default=[f"this={sys.executable}"])
-    add("--layouts", nargs="+", default=["blocks"], choices=["blocks", "dense"])
+    add("--layouts", nargs="+", default=["blocks"], choices=["blocks", "dense", "bilinear"])
     add("--rounds", type=int, default=1)
     add("--size", default="halvard", choices=["halvard", "large"])
     add("--fraction", type=float, help="of that size; by default, the hosts' share of its machines")
@@ -88,7 +88,8 @@ def _prepare(options: argparse.Namespace, hosts: list[str], spares: list[str]) -
     whole = scenario.named(options.size)
     wanted = structs.replace(
         whole.scaled(options.fraction or len(hosts) / whole.machines).spread_over(hosts, spares),
-        layout=options.layout,
+        layout="dense" if options.layout == "dense" else "blocks",
+        bilinear=options.layout == "bilinear",
         steps=phases.hold + 1,
         step_seconds=max(options.step_seconds, default=0.2),
         checkpoint_steps=CHECKPOINT_STEPS,

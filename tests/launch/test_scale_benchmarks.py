@@ -51,6 +51,11 @@ def test_overhead_is_measured_when_machines_run_their_shares(measure):
         assert all(map(math.isfinite, found[f"{arm}_percent_margin_0.02s"]))
 
 
+def test_the_demo_checks_bilinear_frames_too(measure):
+    found = measure("3 demo --fraction 0.006 --layouts bilinear --exchanges 2 --steps 0 --one-job")
+    assert found["checked_values"] > found["wrong_values"] == 0
+
+
 def test_the_floor_is_spread_over_hosts(measure):
     grids = "--ocean-grid 50x28 --atmosphere-grid 12x9 --steps 2 --seconds 0.1"
     found = measure(f"5 floor --ocean-ranks 3 --atmosphere-ranks 4 --ranks-per-machine 2 {grids}")

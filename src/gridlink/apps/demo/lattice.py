@@ -94,3 +94,27 @@ def regrid(source: Lattice, sample: Sample, to: Lattice, cells: Indices) -> tupl
         fractions.append(weight.sum(axis=(-2, -1)))
     fraction = np.concatenate(fractions)
     return np.concatenate(sums, axis=-1) / np.where(fraction > 0, fraction, 1), fraction
+
+
+def interpolate(
+    source: Lattice, sample: Callable[[Indices], Floats], to: Lattice, cells: Indices
+) -> Floats:
+    """Linear in both angles between the source's centres. `sample` takes its flat indices.
+
+    Past a pole, the next row is the last one again, on the other side of the globe.
+    """
+    row, column = np.divmod(cells, to.columns)
+    y = (row + 0.5) * source.rows / to.rows - 0.5
+    shares = []
+    for j in _around(y):
+        inside = j.clip(0, source.rows - 1)
+        x = ((column + 0.5) / to.columns + (j != inside) / 2) * source.columns - 0.5
+        for i in _around(x):
+            values = sample(inside * source.columns + i % source.columns)
+            shares.append(values * (1 - abs(y - j)) * (1 - abs(x - i)))
+    return np.asarray(np.sum(shares, axis=0))
+
+
+def _around(place: Floats) -> tuple[Indices, Indices]:
+    below = np.floor(place).astype(np.int64)
+    return below, below + 1

@@ -46,7 +46,9 @@ class Model:
         self._fields = Fields(scales, domain.patterns(cells))
         self._invalid = ~world.valid(name, cells) if name == "ice" else None
         self._answers = {
-            input_name: world.answer(feed, domain, cells)
+            input_name: world.answer(
+                feed, domain, cells, self._scenario.interpolates(name, feed.producer)
+            )
             for input_name, feed in FEEDS[name].items()
         }
         self._share = core_share(self._scenario)

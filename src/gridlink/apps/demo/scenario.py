@@ -28,6 +28,8 @@ class Scenario(Struct, frozen=True, kw_only=True):
     ocean_file: str = ""
     atmosphere_file: str = ""
     layout: Literal["blocks", "dense"] = "blocks"
+    bilinear: bool = False
+    """Whether the ocean and the ice read the atmosphere by that method. It needs lattices."""
     steps: int = 2 * DAY // STEP
     """The models exchange at step 0 and after each of this many computations."""
     step_seconds: float = 2.0
@@ -56,6 +58,9 @@ class Scenario(Struct, frozen=True, kw_only=True):
     @property
     def components(self) -> tuple[str, ...]:
         return MODELS + CONSUMERS if self.consumers else MODELS
+
+    def interpolates(self, consumer: str, producer: str) -> bool:
+        return self.bilinear and producer == "atmosphere" and consumer in MODELS
 
     def scaled(self, fraction: float) -> Self:
         """That share of the machines, the ranks and the cells, for weak scaling."""

@@ -130,7 +130,7 @@ def summarize(directory: Path) -> Summary:
         faults.append(f"the archive holds {archive.wrong:,} wrong values")
     if archive.found < archive.due:
         faults.append(f"the archive lacks {archive.due - archive.found} daily files")
-    drift = _conservation_error(records["ocean"], records["atmosphere"])
+    drift = _conservation_error(scenario, records)
     if not drift <= _CONSERVATION:
         faults.append(f"a global integral changed by {drift:.1e} of itself")
 
@@ -195,7 +195,9 @@ def _require_all_reads(scenario: Scenario, component: str, records: Records) -> 
             )
 
 
-def _conservation_error(ocean: Records, air: Records) -> float:
-    sent = np.stack([side["sent"].T.copy().sum(axis=1) for side in (ocean, air)])
-    received = np.stack([side["received"].T.copy().sum(axis=1) for side in (air, ocean)])
+def _conservation_error(scenario: Scenario, records: Mapping[str, Records]) -> float:
+    both = ("ocean", "atmosphere"), ("atmosphere", "ocean")
+    pairs = [(to, of) for to, of in both if not scenario.interpolates(to, of)]
+    sent = np.stack([records[of]["sent"].T.copy().sum(axis=1) for _, of in pairs])
+    received = np.stack([records[to]["received"].T.copy().sum(axis=1) for to, _ in pairs])
     return float(np.max(np.abs(received - sent) / np.maximum(sent, np.finfo(float).tiny)))

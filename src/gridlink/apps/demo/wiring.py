@@ -125,6 +125,8 @@ def run_file(scenario: Scenario, command: str = _COMMAND, disposable: bool = Tru
             if len(feed.scales) < len(FIELDS[feed.producer]):
                 lines += [f"fields = {list(feed.scales)}"]
             lines += [f"every = {feed.every}"]
+            if scenario.interpolates(component, feed.producer):
+                lines += ['method = "bilinear"']
             if feed.lag:
                 lines += [f"lag = {feed.lag}"]
             if feed.mean:

@@ -10,7 +10,7 @@ from gridlink import Grid
 from gridlink.apps.demo import decomposition, synthetic
 from gridlink.apps.demo.answers import Answer, BoundedAnswer, ExactAnswer
 from gridlink.apps.demo.decomposition import Split
-from gridlink.apps.demo.lattice import Continents, Lattice, regrid
+from gridlink.apps.demo.lattice import Continents, Lattice, interpolate, regrid
 from gridlink.apps.demo.scenario import Scenario
 from gridlink.apps.demo.synthetic import Flags, Floats, Indices
 from gridlink.apps.demo.wiring import Feed
@@ -106,6 +106,13 @@ class LatticeDomain(Domain):
             fraction.reshape(cells.shape) * self.exists(cells),
         )
 
+    def interpolated(
+        self, scales: Mapping[str, float], cells: Indices, source: "LatticeDomain"
+    ) -> ExactAnswer:
+        """The answer to `bilinear`, from a source with no land."""
+        patterns = interpolate(source.lattice, source.patterns, self.lattice, cells)
+        return ExactAnswer(scales, patterns, self.exists(cells).astype(np.float64))
+
 
 class GridDomain(Domain):
     """Any grid, held whole."""
@@ -172,8 +179,11 @@ class World:
         icy: Flags = np.abs(self.domains[model].centres(cells)[1]) > _ICE_EDGE
         return icy
 
-    def answer(self, feed: Feed, domain: Domain, cells: Indices) -> Answer:
+    def answer(self, feed: Feed, domain: Domain, cells: Indices, bilinear: bool = False) -> Answer:
         source = self.domains[feed.producer]
+        if bilinear:
+            assert isinstance(domain, LatticeDomain) and isinstance(source, LatticeDomain)
+            return domain.interpolated(feed.scales, cells, source)
         return domain.answer(feed.scales, cells, source, lambda c: self.valid(feed.producer, c))
 
 
