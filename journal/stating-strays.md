@@ -38,9 +38,21 @@ all sources. A rectilinear grid's edges say where the missing cells lie. On othe
 arrive whole is a loss. That asks one word of a regional grid with such gaps, and of a stored run whose ranks list part of a grid with no
 mask. Their registrations are those of the wrong use.
 
-A mesh with no land cells is the case that cannot be told. The 7,153 cells of the MPAS ocean at 240 km have no mask and no gap in their
-indices, and cover 70% of the globe. So has a stereographic grid of Antarctica, which covers 6%. From a global source, both pass unasked.
-A mesh of one basin would be registered with the same bytes whether its rim is a coast or an open boundary.
+A mesh with no land cells was at first thought impossible to tell. The 7,153 cells of the MPAS ocean at 240 km have no mask and no gap in their
+indices, and cover 70% of the globe. So has a stereographic grid of Antarctica, which covers 6%. But a region has no holes, and an ocean has islands.
+`grids/islands.py` joins the edges that only one cell has into loops, and looks for one that goes clockwise round some area.
+
+| Published grids with no mask | Has an island |
+| --- | --- |
+| MPAS at 240 km (its own file and a SCRIP copy), FESOM's pi mesh | Yes, in 6–15 ms |
+| ICON, three cubed spheres, an overlap mesh, rotated Europe, stereographic Antarctica, T42 | No |
+
+With an island, any source that does not arrive whole is a loss, as with unseen cells. The share of the globe that a mesh covers was rejected as a sign, since a
+regional ocean has coasts too. A loop round a pole is no island, or a tropical channel would be asked. The cost is that one shard gathers any mesh
+whose input has totals and no `strays`. Sending only each shard's rim would spare that, and needs a new query.
+
+One case stays. A mesh of one basin with no island is registered with the same bytes whether its rim is a coast or an open boundary.
+tests/known_issues/test_replays_and_totals.py has it.
 
 The archiver's `--region` masks the cells round a region of a curved grid. We first missed that, and it would have been refused.
 

@@ -4,8 +4,11 @@ import shlex
 
 import numpy as np
 
+from gridlink.config.spec import FieldSpec
 from tests.support.oasis.jobs import entry
 from tests.support.oasis.puppet import new_job, puppet
+from tests.support.plan.exchange import couple, globe
+from tests.support.plan.losses import mesh, refusal
 from tests.support.recordings.tape import tape
 from tests.support.verdict import open_bug, promised
 
@@ -24,3 +27,9 @@ def test_an_oasis_model_can_be_replayed(new_job):
     assert list(job.folder.glob("rec/*/*.frames"))
     replay = job.start(shlex.split(job.mpirun(two, before=lambda _: "env GRIDLINK_REPLAY=rec")))
     promised(replay.wait() == 0, replay.output)
+
+
+@open_bug("a mesh of one basin")
+def test_a_total_on_the_coast_of_a_basin_with_no_island_is_not_left_out_unasked():
+    basin = mesh(np.ones((4, 6), bool), -30, -15)
+    promised(refusal(couple({"f": FieldSpec(extensive=True)}), globe(17, 9), basin), "no refusal")

@@ -8,7 +8,7 @@ from gridlink import Grid
 from gridlink.config.spec import FieldSpec
 from gridlink.regrid.export import write_map
 from tests.support.plan.exchange import couple, dealt, globe, tripolar, tripolar_corners
-from tests.support.plan.losses import refusal
+from tests.support.plan.losses import mesh, refusal
 
 TOTAL = {"f": FieldSpec(extensive=True)}
 IS_SEA = np.random.default_rng(0).random((12, 24)) < 0.7
@@ -94,6 +94,32 @@ def test_land_that_ranks_with_their_own_corners_leave_out_is_found():
 def test_ranks_whose_own_corners_make_up_a_whole_region_need_no_word():
     cells = np.array_split(np.arange(96), 3)
     assert not refusal(couple(TOTAL), globe(17, 9), own_corners(cells, 96), cells)
+
+
+@pytest.mark.parametrize("column", [0, 7])
+@pytest.mark.parametrize("clockwise", [False, True])
+def test_a_mesh_with_no_cells_for_its_land_is_told_by_an_island(column, clockwise):
+    is_sea = np.ones((12, 24), bool)
+    is_sea[0] = is_sea[6, column] = False
+    target = mesh(is_sea)
+    if clockwise:
+        target = Grid.polygons(*(each[:, ::-1] for each in target.cells().corner_degrees()))
+    assert "falls beside the mesh of b" in refusal(couple(TOTAL), globe(17, 9), target)
+    assert not refusal(couple(TOTAL, strays="nearest"), globe(17, 9), target)
+    assert not refusal(couple(TOTAL), mesh(is_sea), target)
+
+
+def test_a_mesh_of_a_region_or_a_channel_needs_no_word():
+    apart = np.ones((4, 7), bool)
+    apart[:, 3] = False
+    for is_sea in np.ones((4, 6), bool), np.ones((4, 24), bool), apart:
+        assert not refusal(couple(TOTAL), globe(17, 9), mesh(is_sea, -30, -15))
+
+
+def test_cells_that_do_not_meet_corner_to_corner_make_no_island():
+    parts = mesh(np.ones((3, 3)), 0, 40, 2), mesh(np.ones((6, 6)), 6, 40, 1)
+    corners = zip(*(each.cells().corner_degrees() for each in parts), strict=True)
+    assert not refusal(couple(TOTAL), globe(17, 9), Grid.polygons(*map(np.concatenate, corners)))
 
 
 def test_land_with_blank_corners_is_found():

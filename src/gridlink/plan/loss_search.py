@@ -5,7 +5,7 @@ unmasked one in another shard. So a shard first finds suspects by itself. Only i
 need the cells of the shards around them.
 
 That finds nothing on land whose corners no rank has given. If there may be such land, one shard
-also looks at both grids whole: `may_lack_cells`, `unseen_cells`, `refusal_of_unseen`.
+also looks at both grids whole: `may_lack_cells`, `lacks_cells`, `refusal_of_unseen`.
 """
 
 import math
@@ -21,9 +21,12 @@ from gridlink.grids import polygons
 from gridlink.grids.arrays import Bools, Floats, Ints, locate, sums
 from gridlink.grids.cells import Cells
 from gridlink.grids.edges import SINGLE_PRECISION
+from gridlink.grids.islands import has_island
 from gridlink.plan.cell_query import Query, target_shares
 from gridlink.plan.footprint import COARSE, Footprint, expand
 from gridlink.plan.losses.question import (
+    BESIDE_MESH,
+    ON_UNSEEN,
     deleted_flux,
     lost_total,
     may_lose,
@@ -151,15 +154,29 @@ def refusal(coupling: Coupling, found: Suspects, around: Cells) -> str:
 def may_lack_cells(coupling: Coupling, ranks: Mapping[int, Registration], is_first: bool) -> bool:
     """Whether the shard with these ranks must look for cells whose corners no rank has given.
 
-    Ranks that register no `land` may leave cells out, and only the first shard looks for those.
+    Ranks that register no `land` may leave cells out, and so may a mesh itself. Only the first
+    shard looks for those.
     """
     shares = target_shares(coupling, ranks).values()
     lands = [share.land for share in shares if isinstance(share.land, Cells)]
     may_lack = any(_is_blank(land).any() for land in lands) if lands else is_first
+    may_lack |= is_first and any(_is_mesh(share.cells) for share in shares)
     return may_lack and _keeps_totals(coupling)
 
 
-def unseen_cells(whole: Targets) -> Ints:
+def lacks_cells(whole: Targets) -> bool:
+    """Whether the ranks leave out cells of their grid, or it is a mesh that leaves out land."""
+    if len(_unseen_cells(whole)):
+        return True
+    return _is_mesh(whole.unmasked) and has_island(Cells.merge(whole).counted())
+
+
+def _is_mesh(cells: Cells) -> bool:
+    """Whether their grid is a plain list of cells, and so need have none for land."""
+    return not cells.rectilinear and max(cells.shape) == math.prod(cells.shape)
+
+
+def _unseen_cells(whole: Targets) -> Ints:
     """The global indices of the cells that are missing from the targets of all ranks."""
     is_unseen = np.ones(math.prod(whole.unmasked.shape), bool)
     is_unseen[whole.unmasked.index] = is_unseen[whole.masked.index] = False
@@ -167,11 +184,11 @@ def unseen_cells(whole: Targets) -> Ints:
 
 
 def refusal_of_unseen(coupling: Coupling, whole: Targets, source: Cells) -> str:
-    """Why the input must state `strays` because of the `unseen_cells`, or "".
+    """Why the input must state `strays` because the grid `lacks_cells`, or "".
 
     A rectilinear grid's edges say where those lie. On other grids they may lie under any source.
     """
-    source, seen, unseen = source.counted(), whole.unmasked.counted(), unseen_cells(whole)
+    source, seen, unseen = source.counted(), whole.unmasked.counted(), _unseen_cells(whole)
     on_unseen = source.source_area()
     if seen.rectilinear:
         mask = np.ones(len(unseen), bool)
@@ -180,7 +197,8 @@ def refusal_of_unseen(coupling: Coupling, whole: Targets, source: Cells) -> str:
     is_suspect = on_unseen > _rounding(source)
     found = Suspects(source.take(is_suspect), on_unseen[is_suspect], unseen)
     loss = _worst_loss(coupling.input.weights, found, seen.shape, _overlap(found.cells, seen))
-    return lost_total(coupling, *loss, is_seen=False) if loss else ""
+    where = ON_UNSEEN if len(unseen) else BESIDE_MESH
+    return lost_total(coupling, *loss, where) if loss else ""
 
 
 def refuse_losses(coupling: Coupling, source: Cells, target: Cells) -> None:
@@ -188,7 +206,7 @@ def refuse_losses(coupling: Coupling, source: Cells, target: Cells) -> None:
     if may_lose(coupling):
         targets = Targets.split(coupling, target.unmasked(), target.take(~target.mask))
         text = refusal(coupling, suspects(coupling, targets, source), targets.unmasked)
-        if not text and _keeps_totals(coupling) and len(unseen_cells(targets)):
+        if not text and _keeps_totals(coupling) and lacks_cells(targets):
             text = refusal_of_unseen(coupling, targets, source)
         if text:
             raise ConfigError(text)

@@ -2,9 +2,10 @@
 
 from contextlib import nullcontext
 
+import numpy as np
 import pytest
 
-from gridlink import ConfigError
+from gridlink import ConfigError, Grid
 from gridlink.config.spec import ComponentSpec
 from gridlink.grids.cells import Cells
 from gridlink.plan import loss_search as search
@@ -59,7 +60,14 @@ def refusal(coupling, source, target, cells=None, halos=None, searched=("",)):
         whole = search.Targets.of(coupling, ranks)
         if not search.may_lack_cells(coupling, {rank: ranks[rank]}, is_first=rank == 0):
             return ""
-        is_whole = not len(search.unseen_cells(whole))
+        is_whole = not search.lacks_cells(whole)
         return "" if is_whole else search.refusal_of_unseen(coupling, whole, source.cells())
 
     return max(of_shard(rank) or of_unseen(rank) for rank in ranks)
+
+
+def mesh(is_sea, west=0, south=-90, size=15):
+    """A list of polygons that has only the sea's cells of a lattice."""
+    rows, columns = np.nonzero(is_sea)
+    lon, lat = columns[:, None] + [0, 1, 1, 0], rows[:, None] + [0, 0, 1, 1]
+    return Grid.polygons(west + size * lon, south + size * lat)

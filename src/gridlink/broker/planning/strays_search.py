@@ -90,7 +90,7 @@ class StraysSearch:
 
         def gather(answers: dict[str, Buffer]) -> search.Targets | None:
             whole = self._targets(answers)
-            return whole if len(search.unseen_cells(whole)) else None
+            return whole if search.lacks_cells(whole) else None
 
         self._ask(
             dict.fromkeys(self._epoch.view.components[self._coupling.consumer].shards),

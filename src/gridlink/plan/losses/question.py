@@ -12,6 +12,9 @@ _DELETED = (
     'flux, or replace `weights` by strays = "nearest". If the difference is an error of the map, '
     'state strays = "drop".'
 )
+ON_MASKED = "falls on masked cells of {}"
+ON_UNSEEN = "may fall on cells of {} that no rank has described"
+BESIDE_MESH = "falls beside the mesh of {}, which has islands and no cells for them"
 
 
 def totals_of(coupling: Coupling) -> list[str]:
@@ -37,14 +40,9 @@ def searched_grids(components: Mapping[str, ComponentSpec], consumer: str) -> se
     return {part.input.grid for part in parts if may_lose(part)}
 
 
-def lost_total(coupling: Coupling, cell: int, share: float, is_seen: bool = True) -> str:
-    """The refusal, if this share of that source cell does not arrive.
-
-    `is_seen` is whether it is known to lie on masked cells.
-    """
-    where = f"falls on masked cells of {coupling.consumer}"
-    if not is_seen:
-        where = f"may fall on cells of {coupling.consumer} that no rank has described"
+def lost_total(coupling: Coupling, cell: int, share: float, where: str = ON_MASKED) -> str:
+    """The refusal, if this share of that source cell does not arrive."""
+    where = where.format(coupling.consumer)
     read, name = coupling.input, totals_of(coupling)[0].partition(".")[0]
     keep = 'give the input strays = "nearest"'
     if read.merge_begins is not UNSET:
