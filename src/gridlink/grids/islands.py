@@ -40,11 +40,11 @@ def _rim(cells: Cells) -> tuple[Ints, Ints, Ints, Floats]:
     corners = cells.corners()
     points, each = corners.reshape(-1, 3), corners.shape[1]
     near = np.repeat(polygons.tolerance(cells.area(), cells.diameters()), each)
-    start = search.coinciding(points, near).reshape(-1, each).astype(np.int64)
+    ring = search.coinciding(points, near).reshape(-1, each).astype(np.int64)
     sides = corners - corners[:, :1]
     normal = np.cross(sides[:, :-1], sides[:, 1:]).sum(axis=1)
-    start = np.where(dot(normal, corners[:, 0])[:, None] > 0, start, start[:, ::-1])
-    start, end = start.ravel(), np.roll(start, -1, axis=1).ravel()
+    ring = np.where(dot(normal, corners[:, 0])[:, None] > 0, ring, ring[:, ::-1])
+    start, end = ring.ravel(), np.roll(ring, -1, axis=1).ravel()
     lone = np.flatnonzero(~np.isin(start * len(points) + end, end * len(points) + start))
     return start[lone], end[lone], lone // each, points
 
