@@ -9,6 +9,8 @@ from tests.support.compiling import need
 from tests.support.launch.runs import EVERY_STEP, MODEL, coupled, reads
 from tests.support.slurm.cluster import submit  # noqa: F401
 
+ON_THEIR_NODES = "OMPI_MCA_ras=^slurm OMPI_MCA_plm=isolated"
+
 
 @pytest.fixture
 def scripted(start_run, monkeypatch):
@@ -48,7 +50,7 @@ def test_a_launcher_in_a_script_is_caught_and_the_key_mends_the_same_run(scripte
 
 def test_so_it_is_under_slurm(scripted, submit):  # noqa: F811
     """The copies of mpirun stay on their nodes, or they fail by chance before a rank starts."""
-    submit(scripted, within="OMPI_MCA_ras=^slurm OMPI_MCA_plm=isolated").result()
+    submit(scripted, within=ON_THEIR_NODES).result()
     output = (scripted.path / "slurm-1.out").read_text()
     assert "starts_ranks = true" in output and "Restarting" not in output
     mend(scripted)
@@ -64,6 +66,31 @@ def test_and_if_the_copies_of_mpirun_each_spread_over_the_job(scripted, submit):
     for name in ("ocean", "atmosphere"):
         after_refusal = re.split(rf"Add `starts_ranks = true` to \[components.{name}\]", output)[1:]
         assert not re.search(rf"gridlink: {name} .* Restarting", "".join(after_refusal))
+    mend(scripted)
+    submit(scripted).result()
+    assert reads(scripted, "atmosphere", 2) == EVERY_STEP
+
+
+def crash_each_copy_once(run):
+    """As copies of mpirun do by chance, if each spreads over the whole job."""
+    script = run.path / "launch.sh"
+    once = 'mkdir "crashed-$1-${GRIDLINK_RANK:-$SLURM_PROCID}" 2>/dev/null && exit 1'
+    script.write_text(f"{once}\n{script.read_text()}")
+
+
+def assert_restarts_end_with_the_refusal(output):
+    assert "Restarting" in output and "needs `starts_ranks = true`" in output
+    for name in ("ocean", "atmosphere"):
+        after_refusal = re.split(rf"Add `starts_ranks = true` to \[components.{name}\]", output)[1:]
+        assert not re.search(rf"gridlink: {name} .* Restarting", "".join(after_refusal))
+
+
+def test_it_is_caught_though_the_launcher_first_crashes_by_itself(scripted, submit):  # noqa: F811
+    script = (scripted.path / "launch.sh").read_text()
+    crash_each_copy_once(scripted)
+    submit(scripted, within=ON_THEIR_NODES).result()
+    assert_restarts_end_with_the_refusal((scripted.path / "slurm-1.out").read_text())
+    (scripted.path / "launch.sh").write_text(script)
     mend(scripted)
     submit(scripted).result()
     assert reads(scripted, "atmosphere", 2) == EVERY_STEP

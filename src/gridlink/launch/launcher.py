@@ -112,8 +112,11 @@ class Launcher(ABC):
     def watch(self) -> None:
         """Restart the brokers that crashed. It is called after each rest."""
 
-    def check_first_start(self, crash: Crash) -> None:
-        """Raise if the task never began, for a reason that a restart would not cure."""
+    def check_start(self, crash: Crash, is_first: bool) -> None:
+        """Raise if the task never began, for a reason that a restart would not cure.
+
+        A hidden launcher may crash by itself before any rank can tell, so any start may show it.
+        """
         if STARTED_TWICE in crash.words:
             raise failure(
                 crash, "Its command starts its own ranks, and needs `starts_ranks = true`."

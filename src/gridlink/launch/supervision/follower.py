@@ -182,8 +182,7 @@ class Follower(Job):
         for crash in crashes:
             if crash.complaint.startswith("RunStopped") and REWOUND not in crash.complaint:
                 raise STOPPED.error()
-            if not self._starts[crash.task.key].order.restarts:
-                self._launcher.check_first_start(crash)
+            self._launcher.check_start(crash, not self._starts[crash.task.key].order.restarts)
         launcher, components = self._launcher, {task.component for task in self._lives}
         stay = {
             name
