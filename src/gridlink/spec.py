@@ -1,11 +1,13 @@
 """Public: the run file as data, and the arithmetic of its times."""
 
 from gridlink.config.bearings import bearings_as_got
-from gridlink.config.coupling import Coupling, MergedCoupling, inputs_of
+from gridlink.config.coupling import Coupling, MergedCoupling, StackedCoupling, inputs_of
 from gridlink.config.cuts import PENDING, cut_period
 from gridlink.config.directions import ON_EARTH, on_earth
+from gridlink.config.ensembles import NO_MONTHLY_STATISTICS
 from gridlink.config.levels import Axis, attributes, axis_of, dimension_names
 from gridlink.config.meaning import component_of
+from gridlink.config.members import MEMBER_ATTRIBUTES, member_of, own_component, written_name
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import (
     MAIN_GRID,
@@ -32,6 +34,8 @@ from gridlink.plan.pieces import field_shape
 
 __all__ = [
     "MAIN_GRID",
+    "MEMBER_ATTRIBUTES",
+    "NO_MONTHLY_STATISTICS",
     "ON_EARTH",
     "PENDING",
     "SCALARS",
@@ -46,6 +50,7 @@ __all__ = [
     "Months",
     "Period",
     "RunSpec",
+    "StackedCoupling",
     "attributes",
     "axis_of",
     "bearings_as_got",
@@ -60,7 +65,10 @@ __all__ = [
     "field_shape",
     "inputs_of",
     "longest",
+    "member_of",
     "next_due",
     "on_earth",
+    "own_component",
     "version_at",
+    "written_name",
 ]

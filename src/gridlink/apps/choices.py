@@ -9,7 +9,7 @@ import numpy as np
 from gridlink import Grid
 from gridlink.errors import ConfigError
 from gridlink.geometry import Bools, Floats
-from gridlink.spec import SCALARS, RunSpec, count_due
+from gridlink.spec import SCALARS, RunSpec, count_due, written_name
 from gridlink.util.wording import shown, suggestion
 
 MOST_CELLS = 1 << 28
@@ -34,7 +34,7 @@ def guest_inputs(
     Only an input with totals on a grid takes `strays`.
     """
     outputs = {
-        f"{producer}.{name}": output
+        f"{written_name(producer)}.{written_name(name)}": output
         for producer, component in run.components.items()
         for name, output in component.outputs.items()
     }

@@ -9,7 +9,7 @@ from contextlib import suppress
 from gridlink import RunHandle
 from gridlink.apps.polling import IN_BACKGROUND
 from gridlink.errors import EndOfStream, Timeout
-from gridlink.spec import Coupling, MergedCoupling
+from gridlink.spec import Coupling, MergedCoupling, StackedCoupling
 from gridlink.status import RankStatus
 
 _LONGEST_PAUSE = 2.0
@@ -31,6 +31,10 @@ class Pacer:
         if isinstance(coupling, MergedCoupling):
             for part in coupling.parts.values():
                 self.await_put(part, t)
+            return
+        if isinstance(coupling, StackedCoupling):
+            for member in coupling.members_in(t):
+                self.await_put(coupling.parts[member], t)
             return
         last, pause = coupling.window(t)[1], 0.02
         while self._unput.get(coupling.name, 0) <= last:

@@ -12,8 +12,10 @@ from string import Template
 from typing import Any
 
 import typer
+from msgspec import structs
 
 from gridlink.config.cuts import own_program
+from gridlink.config.members import MEMBER, member_name, member_of, written_name
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
 
@@ -36,7 +38,11 @@ def check_stand_ins(
             continue
         from gridlink.forcing import MissingWords
 
-        key = f"components.{name}.command"
+        member = member_of(name)
+        key = f"components.{written_name(name)}.command"
+        if member is not None:
+            key += f", for member {member}"
+            spec = structs.replace(spec, env={**(spec.env or {}), MEMBER: str(member)})
         try:
             yield f"{key}: {_check(run, spec, home / (spec.cwd or ''), command)}"
         except ConfigError as error:
@@ -69,7 +75,10 @@ def _check(run: RunSpec, spec: ComponentSpec, place: Path, command: Callable[...
         if not (found := glob.glob(str(pattern.expanduser()), root_dir=place)):
             return f"its files are not checked, since {pattern} does not exist yet."
         files += [place / each for each in found]
-    refuse_missing_words(run, options["component"], replace(forcing, files=files))
+    component = options["component"]
+    if (of_first_member := member_name(component, 0)) in run.components:
+        component = of_first_member
+    refuse_missing_words(run, component, replace(forcing, files=files))
     return "its files and options show what each record is."
 
 

@@ -8,6 +8,7 @@ import xarray
 from gridlink.client.frame_axes import FRAME_TIME, FrameAxes
 from gridlink.client.frame_pool import Field
 from gridlink.config.levels import attributes, axis_of, dimension_names
+from gridlink.config.members import MEMBER_ATTRIBUTES
 from gridlink.config.spec import FieldSpec
 from gridlink.config.times.calendars import date_at
 from gridlink.grids.arrays import Floats
@@ -36,11 +37,14 @@ def to_dataset(
     levels = dimension_names((specs or {}).values())
     for name in frame:
         spec, values = (specs or {}).get(name, FieldSpec()), frame[name]
-        dims = across = _cell_dims(values.ndim - bool(spec.levels), axes.roles)
+        dims = across = _cell_dims(values.ndim - len(spec.axes), axes.roles)
         if spec.levels:
             dims = (unused(levels[axis_of(spec)]), *dims)
         if along := spec.coordinate:
             dataset.coords[dims[0]] = dims[0], list(along.values), attributes(along)
+        if spec.members:
+            dims = (unused("member"), *dims)
+            dataset.coords[dims[0]] = dims[0], np.arange(spec.members), MEMBER_ATTRIBUTES
         labels = {key: getattr(spec, key) for key in ("units", "standard_name", "long_name")}
         if (turned := standard_names.get(name, spec.standard_name)) != spec.standard_name:
             labels["standard_name"] = turned

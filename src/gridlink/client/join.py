@@ -21,6 +21,7 @@ from gridlink.client.getting.between import AnyInput, BetweenInput
 from gridlink.client.getting.input import Input
 from gridlink.client.getting.merged_input import MergedInput, PartInput
 from gridlink.client.getting.read_cursor import ReadCursor
+from gridlink.client.getting.stacked_input import StackedInput
 from gridlink.client.joining.carryover import inherit
 from gridlink.client.joining.mask_gate import open_own_gate
 from gridlink.client.joining.mpi_world import check_world
@@ -39,10 +40,18 @@ from gridlink.client.net.session import Session
 from gridlink.client.offline.initial_budgets import AllCells, cells_of_all_ranks
 from gridlink.client.old_grids import warn_of_old_grids
 from gridlink.client.putting.output import Output
-from gridlink.config.coupling import BetweenCoupling, Coupling, MergedCoupling, couplings, gets_of
+from gridlink.config.coupling import (
+    BetweenCoupling,
+    Coupling,
+    MergedCoupling,
+    StackedCoupling,
+    couplings,
+    gets_of,
+)
 from gridlink.config.cuts import ending_at
 from gridlink.config.edits.earlier_fields import for_a_model
 from gridlink.config.edits.history import in_history
+from gridlink.config.members import own_component, written_name
 from gridlink.config.spec import (
     MAIN_GRID,
     SCALARS,
@@ -122,14 +131,15 @@ def join(
             raise
     folder = find_folder(run)
     manifest = folder.manifest()
+    component = own_component(manifest.run.components, component)
     spec = manifest.run.components.get(component)
     if spec is None:
-        names = ", ".join(manifest.run.components)
+        names = ", ".join(dict.fromkeys(map(written_name, manifest.run.components)))
         raise ConfigError(
             f'The run in {folder.path} has no component "{component}". It has {names}.'
         )
     check_world(component, spec.ranks)
-    rank = find_rank(component, spec.ranks, rank)
+    rank = find_rank(written_name(component), spec.ranks, rank)
     require_room(folder, component, rank, spec)
     locator = RunLocator.of_rank(folder, manifest, component, rank)
     place = folder.inheritance_dir / component
@@ -368,8 +378,11 @@ def enter(
     for name, coupling in present.items():
         if isinstance(coupling, MergedCoupling):
             served = coupling.with_all_versions()
-            parts = {part: opened(PartInput, each) for part, each in served.parts.items()}
+            parts = [opened(PartInput, each) for each in served.each_part()]
             inputs[name] = MergedInput(served, parts, registration.grids[coupling.input.grid])
+        elif isinstance(coupling, StackedCoupling):
+            members = [opened(Input, part.with_all_versions()) for part in coupling.parts]
+            inputs[name] = StackedInput(coupling, dict(enumerate(members)))
         elif isinstance(coupling, BetweenCoupling):
             shape = registration.grids[coupling.input.grid].places.shape
             inputs[name] = BetweenInput(session, coupling, opened(Input, coupling.served), shape)

@@ -5,8 +5,9 @@ from typing import Any
 
 from msgspec import UNSET, to_builtins
 
-from gridlink.config.coupling import Coupling, MergedCoupling, gets_of
+from gridlink.config.coupling import Coupling, MergedCoupling, StackedCoupling, gets_of
 from gridlink.config.cuts import cut_period
+from gridlink.config.members import member_of, written_name, written_outputs
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import SCALARS, Conversion, FieldSpec, Levels, RunSpec, Vectors
 from gridlink.util.wording import shown
@@ -18,9 +19,16 @@ def describe(run: RunSpec) -> str:
         f"run {run.name}{start}: lost {run.lost:g}s, stalled {run.stalled:g}s, "
         f"{run.memory / 2**20:g} MiB a broker, durability {run.durability}{', TLS' * run.tls}"
     ]
-    for name in run.components:
+    for name in (name for name in run.components if not member_of(name)):
         lines.extend(_component(run, name))
-    if run.rewinds_by_itself:
+    if run.min_members:
+        lines.append(
+            f"While {run.min_members} members are left, one that fails for good is given up, and "
+            "every component restarts at the last checkpoint that all have. Those are "
+            f"{duration_text(cut_period(run))} apart, and each model must keep its restart files "
+            "back to the latest."
+        )
+    if any(spec.restarts_at_cut for spec in run.components.values()):
         setting = 'recover = "together"' if run.recovers_together else 'replay = "rewind"'
         lines.append(
             f"With {setting}, every component restarts at the last checkpoint that all "
@@ -33,12 +41,15 @@ def describe(run: RunSpec) -> str:
 def _component(run: RunSpec, name: str) -> Iterator[str]:
     spec = run.components[name]
     interval = spec.checkpoint_every
-    yield f"{name}: {spec.ranks} rank{'s' if spec.ranks > 1 else ''}" + (
+    members = "" if member_of(name) is None else f"{run.members} members of "
+    yield f"{written_name(name)}: {members}{spec.ranks} rank{'s' if spec.ranks > 1 else ''}" + (
         f", checkpoints every {duration_text(interval)}" if interval else ""
     )
-    for label, output in spec.outputs.items():
+    for label, output in written_outputs(spec.outputs, run.members or 0).items():
         fields = (_field(name, field) for name, field in output.fields.items())
-        kind = " as scalars" * (output.grid == SCALARS)
+        kind = " as scalars" * (output.grid == SCALARS) + " for each member" * (
+            label not in spec.outputs
+        )
         yield f"  puts {label}{kind} every {duration_text(output.every)}: {', '.join(fields)}"
         yield from _vectors(output.vectors)
     for label, coupling in gets_of(run.components, name).items():
@@ -110,7 +121,7 @@ def _input(coupling: Coupling) -> Iterator[str]:
         name if name == field.source or field.derived else f"{field.source} as {name}"
         for name, field in spec.fields.items()
     )
-    origin = f"{spec.producer}.{spec.output}"
+    origin = "all members of " * isinstance(coupling, StackedCoupling) + coupling.source
     yield f"from {origin} ({', '.join(filter(None, details))}): {', '.join(fields)}"
     for name, field in spec.fields.items():
         notes = [
@@ -118,6 +129,7 @@ def _input(coupling: Coupling) -> Iterator[str]:
             _conversion(field.sent(output).units, field.conversion) if field.conversion else "",
             field.method * (len(methods) > 1),
             f"{field.between} between puts" * bool(field.between),
+            f"{field.across} across members" * bool(field.across),
             f"conserve {field.conserve}" * bool(field.conserve),
             f"weighted by {field.weight_by}" * bool(field.weight_by),
             f"fill {field.fill}" * (field.fill is not UNSET),

@@ -12,6 +12,7 @@ from gridlink.config.expressions import parse
 from gridlink.config.quantities import method_named
 from gridlink.config.spec import (
     EARTH_RADIUS,
+    Across,
     Between,
     Conversion,
     FieldSpec,
@@ -86,7 +87,7 @@ def _field(
     own = ("expr", "extensive") if "expr" in table else ("from", "difference", "expr")
     if "expr" in table and "from" in table:
         table.fail("expr", "takes the place of from. Remove one of them.")
-    table.allow(*own, "method", "conserve", "units", "weight_by", "fill", "between")
+    table.allow(*own, "method", "conserve", "units", "weight_by", "fill", "between", "across")
     derived: FieldSpec | UnsetType = UNSET
     converted: Conversion | UnsetType = UNSET
     if "expr" in table:
@@ -110,6 +111,7 @@ def _field(
         derived=derived,
         conversion=converted,
         fill=UNSET if own_fill == input_fill(fill) else own_fill,
+        across=table.choice("across", get_args(Across), "") if "across" in table else UNSET,
     )
 
 

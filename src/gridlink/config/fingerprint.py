@@ -12,7 +12,7 @@ from gridlink.config.spec import ComponentSpec, InputSpec, RunSpec
 def fingerprint(run: RunSpec) -> str:
     """Commands, folders, timeouts and memory may differ. The components' order deals the ranks."""
     components = {name: _portable(spec) for name, spec in run.components.items()}
-    agreed = components, run.start, run.calendar, run.durability
+    agreed = components, run.start, run.calendar, run.durability, *filter(None, [run.min_members])
     return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(agreed))
 
 

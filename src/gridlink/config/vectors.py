@@ -81,8 +81,8 @@ def declared_vectors(read: InputSpec, output: OutputSpec) -> Vectors:
     for name in sorted(read.fields.keys() - paired):
         names.setdefault((read.fields[name].source, name.partition(".")[2]), []).append(name)
 
-    def way(name: str) -> tuple[str, str]:
-        return read.fields[name].method, read.fields[name].weight_by
+    def way(name: str) -> tuple[object, ...]:
+        return read.fields[name].method, read.fields[name].weight_by, read.fields[name].across
 
     for (u, v), version in product(output.vectors, sorted({version for _, version in names})):
         xs, ys = names.get((u, version), []), names.get((v, version), [])

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from gridlink.client.net.discovery import ONE_RANK, RANK_VARIABLES, STARTED_BY, launcher_ranks
+from gridlink.config.members import MEMBER, member_of, written_name
 from gridlink.config.spec import ComponentSpec
 from gridlink.launch import mpi_ranks
 from gridlink.launch.commands import starts
@@ -92,7 +93,7 @@ def environment(folder: RunFolder) -> dict[str, str]:
     variables[STARTED_BY] = f"{folder.run_id()}:{folder.path}"
     if folder.manifest().has_unchecked_grids:
         variables[EARLIER_GRIDS] = "1"
-    for name in ("GRIDLINK_RANK", "GRIDLINK_BROKER", ONE_RANK):
+    for name in ("GRIDLINK_RANK", "GRIDLINK_BROKER", MEMBER, ONE_RANK):
         variables.pop(name, None)
     return variables
 
@@ -114,7 +115,9 @@ class TaskProcess:
         self.task = task
         self.log = folder.log_file(f"{task.component}.{'all' if task.rank is None else task.rank}")
         self.start_id = new_start()
-        who = {"GRIDLINK_COMPONENT": task.component, START: self.start_id}
+        who = {"GRIDLINK_COMPONENT": written_name(task.component), START: self.start_id}
+        if (member := member_of(task.component)) is not None:
+            who[MEMBER] = str(member)
         if task.rank is not None:
             who["GRIDLINK_RANK"] = str(task.rank)
             who[ONE_RANK] = " ".join(launcher_ranks())

@@ -117,6 +117,8 @@ class MixedRunFile:
     def _alone(self, name: str, table: Table) -> ComponentSpec:
         """What it takes to start a model."""
         own = "ranks", "command", "starts_ranks", "het_group", "cwd", "env", "ok_statuses"
+        if "per_member" in table:
+            table.fail("per_member", "an OASIS model cannot have members. Remove one of the keys.")
         table.allow("oasis", "inputs", "replay", "lost_reads", "detach_on_close", *own)
         table.require("command", '"mpirun -n 4 ./ocean"')
         table.table("inputs")

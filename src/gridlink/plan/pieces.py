@@ -22,7 +22,7 @@ from gridlink.util.wording import suggestion
 
 
 def field_shape(field: FieldSpec, cells: tuple[int, ...]) -> tuple[int, ...]:
-    return (field.levels, *cells) if field.levels else cells
+    return *field.axes, *cells
 
 
 def plane_widths(output: OutputSpec) -> list[int]:

@@ -11,7 +11,7 @@ from gridlink import Grid
 from gridlink.apps.archive.bands import cells_in, masked_cells
 from gridlink.dates import time_units
 from gridlink.geometry import Bools, Cells, Floats, vectors
-from gridlink.spec import Axis, RunSpec, attributes
+from gridlink.spec import MEMBER_ATTRIBUTES, Axis, RunSpec, attributes
 
 FILL = 9.969209968386869e36
 """NetCDF's default, which float32 holds exactly."""
@@ -41,6 +41,13 @@ def define_levels(file: netCDF4.Dataset, name: str, axis: Axis) -> None:
     counted = {"long_name": "level, in the model's order", "units": "1"}
     numbers.setncatts(attributes(given) if given else counted)
     numbers[:] = given.values if given else np.arange(count)
+
+
+def define_members(file: netCDF4.Dataset, count: int) -> None:
+    file.createDimension("member", count)
+    numbers = file.createVariable("member", "i4", ("member",))
+    numbers.setncatts(MEMBER_ATTRIBUTES)
+    numbers[:] = np.arange(count)
 
 
 class Coordinates:

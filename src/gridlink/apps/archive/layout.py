@@ -16,7 +16,13 @@ import xxhash
 
 from gridlink import Frame, Grid
 from gridlink.apps.archive.bands import batches
-from gridlink.apps.archive.coordinates import FILL, Coordinates, define_levels, define_time
+from gridlink.apps.archive.coordinates import (
+    FILL,
+    Coordinates,
+    define_levels,
+    define_members,
+    define_time,
+)
 from gridlink.apps.archive.header import MOST_BYTES, Header
 from gridlink.apps.archive.series import Record
 from gridlink.apps.archive.target import Target
@@ -27,12 +33,14 @@ from gridlink.spec import (
     Coupling,
     MergedCoupling,
     RunSpec,
+    StackedCoupling,
     axis_of,
     dimension_names,
     duration_text,
 )
 
 _METHODS = {"instant": "point", "mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
+_STATISTICS = {"mean": "mean", "std": "standard_deviation"}
 _FRACTION = np.dtype(">f4")
 _NAME = b"?" * 256
 """Holds the place of the run's name. Machines may differ in that, but not in the header's size."""
@@ -58,10 +66,8 @@ class Layout:
             name: np.dtype(spec.dtype).newbyteorder(">")
             for name, spec in sorted(coupling.fields.items())
         }
-        self._levels = {
-            name: read.sent(coupling.output).levels or 1
-            for name, read in coupling.input.fields.items()
-        }
+        self._levels = {name: spec.planes for name, spec in coupling.fields.items()}
+        """Each member's count."""
         self.most_variables = 2 * len(self._dtypes) + 10
         levels = levels or dimension_names(coupling.output.fields.values())
         title = run.name.encode()[: len(_NAME)].decode(errors="ignore").encode()
@@ -134,7 +140,9 @@ class Layout:
             variables = [frame[name].filled(FILL).astype(dtype)]
             if not self._plain:
                 variables.append(frame.fraction(name).astype(_FRACTION))
-            for level in (level for each in variables for level in np.atleast_2d(each)):
+            for level in (
+                level for each in variables for level in each.reshape(self._levels[name], -1)
+            ):
                 yield at + cells.start * level.itemsize, level.tobytes()
                 at += self.size * level.itemsize
 
@@ -152,7 +160,7 @@ def _image(
     """
     coupling = target.coupling
     parts = coupling.parts.values() if isinstance(coupling, MergedCoupling) else [coupling]
-    source = " and ".join(f"{each.producer}.{each.input.output}" for each in parts)
+    source = " and ".join(each.source for each in parts)
     specs = coupling.fields
     totals = sum(bool(spec.extensive) for spec in specs.values())
     totals -= sum(read.per_area for read in coupling.input.fields.values())
@@ -171,6 +179,8 @@ def _image(
         dimensions, ties = tuple(coordinates.lengths), coordinates.define(file)
         for axis in dimension_names(coupling.output.fields.values()):
             define_levels(file, levels[axis], axis)
+        if isinstance(coupling, StackedCoupling):
+            define_members(file, len(coupling.parts))
         names, measures = {}, _Measures()
         if not is_plain:
             ties, measures = _define_measures(file, target, dimensions, ties)
@@ -179,6 +189,7 @@ def _image(
             across = (
                 (levels[axis_of(specs[name])], *dimensions) if specs[name].levels else dimensions
             )
+            across = ("member", *across) if specs[name].members else across
             field = _define_field(file, coupling, name, across, names.get(name, {}))
             field.setncatts(ties)
             if not is_plain:
@@ -253,12 +264,13 @@ def _define_field(
     over_area = " area: mean" if read.method.startswith("conservative") else ""
     if spec.extensive and not read.per_area:
         over_area = " area: sum"
+    over_members = f" realization: {_STATISTICS[read.across]}" if read.across else ""
     attributes = {
         "standard_name": "" if read.per_area else spec.standard_name,
         "long_name": spec.long_name or name,
         "units": read.conversion.units if read.conversion else spec.units,
         "comment": read.source if read.derived else "",
-        "cell_methods": f"time: {_METHODS[coupling.input.reduce]}{over_area}",
+        "cell_methods": f"time: {_METHODS[coupling.input.reduce]}{over_area}{over_members}",
         "regridding": f"{read.method}, normalize = {coupling.input.normalize}"
         + (f", weighted by {read.weight_by}" if read.weight_by else ""),
     }

@@ -29,6 +29,7 @@ from gridlink.geometry import Floats
 from gridlink.spec import (
     PENDING,
     Coupling,
+    FieldSpec,
     MergedCoupling,
     RunSpec,
     bearings_as_got,
@@ -133,8 +134,8 @@ def drop_copies(run: RunSpec, folder: Path, at_cuts: Callable[[], Collection[int
                 file.unlink(missing_ok=True)
 
 
-def _unknown(levels: int, cells: int) -> Floats:
-    return np.full((3, levels, cells) if levels else (3, cells), np.nan)
+def _unknown(spec: FieldSpec, cells: int) -> Floats:
+    return np.full((3, *spec.axes, cells), np.nan)
 
 
 class Month:
@@ -212,7 +213,7 @@ class Month:
         for frame in frames:
             for name, total in self._totals.items():
                 share = self._share(frame, name, self._unweighted)
-                share = share if self._read.fields[name].levels else share[:, 0]
+                share = share.reshape(len(share), *self._read.fields[name].axes, share.shape[-1])
                 self._totals[name] = share[: len(total)] + total[: len(share)]
         self._reach = month_around(self._run, self._reach[0])[0], self._reach[1]
 
@@ -236,7 +237,7 @@ class Month:
         for frame in frames:
             for name, spec in self._read.fields.items():
                 share = self._share(frame, name, self._unweighted)
-                share = share if spec.levels else share[:, 0]
+                share = share.reshape(len(share), *spec.axes, share.shape[-1])
                 self._totals[name] = share + self._totals.get(name, 0)
         self._reach = month_around(self._run, begin)[0], begin
 
@@ -249,7 +250,7 @@ class Month:
         assert self._reach
         reads = count_due(self._coupling.input.every, *self._reach)
         specs, known, means = self._read.fields.items(), self._unedited(self._totals), {}
-        totals = {n: known.get(n, _unknown(s.levels, len(self.cells))) for n, s in specs}
+        totals = {n: known.get(n, _unknown(s, len(self.cells))) for n, s in specs}
         for name, (total, weight, fraction, *vector) in totals.items():
             is_weighted = self._by_cover and name not in self._unweighted
             divisor = np.where(weight > 0, weight, 1) if is_weighted else reads
@@ -376,7 +377,7 @@ class Month:
                     '%s: "%s" is new or was edited, so this month has no mean of it',
                     *(self._coupling.key, name),
                 )
-                totals[name] = _unknown(spec.levels, len(self.cells))
+                totals[name] = _unknown(spec, len(self.cells))
                 continue
             totals[name] = share = self._share(frame, name, unweighted)
             if name in unedited:

@@ -31,7 +31,7 @@ from gridlink.apps.archive.target import Target, bare
 from gridlink.apps.archive.zarr_series import ZarrSeries
 from gridlink.dates import DAY, date_of, month_around
 from gridlink.errors import ConfigError
-from gridlink.spec import count_due, divides, version_at
+from gridlink.spec import NO_MONTHLY_STATISTICS, count_due, divides, version_at
 from gridlink.util.durable import make_folder, write_whole
 from gridlink.util.fence import Fence
 from gridlink.util.outside import manifest
@@ -316,6 +316,8 @@ class Place:
 
     def _check_months(self) -> None:
         read = self.coupling.input
+        if any(field.across for field in read.fields.values()):
+            raise ConfigError(f"{self.coupling.key}: {NO_MONTHLY_STATISTICS}")
         begin, _ = self.bounds(self.coupling.first)
         offset = begin - month_around(self.run, begin)[0]
         if read.reduce != "mean" or not divides(read.every, DAY) or offset % read.every:

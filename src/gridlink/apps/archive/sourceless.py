@@ -14,7 +14,7 @@ from gridlink import Frame, Grid, Link
 from gridlink.apps.archive.bands import cells_in
 from gridlink.apps.consumer import Consumer
 from gridlink.errors import Timeout
-from gridlink.spec import Coupling, MergedCoupling
+from gridlink.spec import Coupling, MergedCoupling, StackedCoupling
 
 _LONGEST_PAUSE = 1.0
 
@@ -59,17 +59,21 @@ def has_no_source(link: Link, name: str, frame: Frame, places: slice) -> bool:
         if spec.fills_nearest or any(each.method == "nearest" for each in spec.fields.values()):
             return False
     parts = list(coupling.parts) if isinstance(coupling, MergedCoupling) else [None]
-    return not any(link.coverage(name, part)[places].any() for part in parts)
+    return not any(link.coverage(name, part)[..., places].any() for part in parts)
 
 
 def without_sources(coupling: Coupling, grid: Grid, band: range, t: int) -> Frame:
     """What that input gives at `t` in cells that have no source: nothing, or a `fill` number."""
     coupling, exists, fields = coupling.at(t), cells_in(grid, band).mask, {}
     merge = coupling.merge if isinstance(coupling, MergedCoupling) else None
+    members = coupling.members_in(t) if isinstance(coupling, StackedCoupling) else []
     for name, spec in coupling.fields.items():
         fill = merge.fill if merge else coupling.input.fill_of(name)
-        shape = (spec.levels, len(band)) if spec.levels else len(band)
-        fields[name] = np.ma.masked_array(np.zeros(shape, spec.dtype), True)
+        if coupling.input.fields[name].across == "std" and isinstance(fill, float):
+            fill = 0.0 if len(members) > 1 else "none"
+        fields[name] = np.ma.masked_array(np.zeros((*spec.axes, len(band)), spec.dtype), True)
         if isinstance(fill, float):
             fields[name][..., exists] = fill
+        if spec.members:
+            fields[name][[m for m in range(spec.members) if m not in members]] = np.ma.masked
     return Frame(t, coupling.window(t), fields, lambda name: np.zeros(fields[name].shape))

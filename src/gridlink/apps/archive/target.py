@@ -143,6 +143,12 @@ class Target:
             elif not keep_axes:
                 wanted = structs.replace(given, angle=None)
             turn = _turn(given, wanted)
+        for x, y in pairs if turn is not None else ():
+            if self.coupling.input.fields[x].across == "std":
+                raise ConfigError(
+                    f'{self.coupling.key}: the spreads "{x}" and "{y}" lie along the axes of the '
+                    "archiver's grid, and cannot be turned. Choose a grid without an angle."
+                )
 
         @np.errstate(invalid="ignore", over="ignore")  # An unmasked NaN or infinity is data.
         def fit(frame: Frame) -> Frame:

@@ -223,7 +223,7 @@ class Joined:
 
     def _checked(self, stream: str, fields: list[Field]) -> _Bundle:
         bundle = _Bundle(fields)
-        if output := self.link.spec.outputs.get(stream):
+        if output := self.link.outputs.get(stream):
             grid, specs = output.grid, output.fields
         elif coupling := self.link.couplings.get(stream):
             grid, specs = coupling.input.grid, coupling.fields

@@ -166,12 +166,12 @@ def _entry(coupling: Coupling, grid: Grid) -> dict[str, Any]:
         read = coupling.input.fields[name]
         fields.append(
             {key: getattr(spec, key) for key in ("units", "dtype", "levels", "long_name")}
-            | {"name": name, "extensive": spec.extensive is True}
+            | {"name": name, "extensive": spec.extensive is True, "members": spec.members or 0}
             | {"method": "map file" if coupling.input.weights else read.method}
         )
     return {
         "name": coupling.name,
-        "source": f"{coupling.producer}.{coupling.input.output}",
+        "source": coupling.source,
         "lon": grid.lon.tolist(),
         "lat": grid.lat.tolist(),
         "fields": fields,

@@ -12,13 +12,17 @@ from gridlink.apps.viewer.figures import Figures, figures_of
 from gridlink.dates import time_label
 from gridlink.geometry import Floats
 from gridlink.spec import Coupling, MergedCoupling, RunSpec, bearings_as_got, count_due
+from gridlink.util.across import across, fraction_across
 
 _FIGURES_BYTES = 160
 _REDUCTIONS = {"mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
 
 
 class Picture(Struct, frozen=True):
-    """One field of a snapshot. Each member has an entry for each level."""
+    """One field of a snapshot. Each attribute has an entry for each level.
+
+    A field of an ensemble has each member's levels in turn, then the mean's, and then the spread's.
+    """
 
     values: NDArray[Any]
     """In the model's own precision, and NaN where missing."""
@@ -44,13 +48,31 @@ class Snapshot(Struct, frozen=True):
         return sum(picture.nbytes for picture in self.fields.values())
 
 
+def _with_statistics(members: Any, fractions: Floats, is_direction: bool) -> tuple[Any, Any, Any]:
+    """Values, masks and fractions, with the mean and the spread as two more members.
+
+    A direction has neither, so they are missing.
+    """
+    counted = np.ma.masked_array(members, True) if is_direction else members
+    fields = [counted[member] for member in range(len(members))]
+    values, masks = zip(across("mean", fields), across("std", fields), strict=True)
+    shares = [fraction_across(fractions, len(members), mask) for mask in masks]
+    return (
+        np.concatenate([np.ma.getdata(members), values]),
+        np.concatenate([np.ma.getmaskarray(members), masks]),
+        np.concatenate([fractions, shares]),
+    )
+
+
 def snapshot_of(run: RunSpec, coupling: Coupling, frame: Frame, area: Floats) -> Snapshot:
     spec, share, pictures = coupling.input, area.ravel() / area.sum(), {}
-    turns = bearings_as_got(coupling)
+    turns, specs = bearings_as_got(coupling), coupling.fields
     for name, array in frame.items():
-        values = np.array(np.ma.getdata(array), ndmin=2)
-        missing = np.atleast_2d(np.ma.getmaskarray(array))
-        fraction = np.atleast_2d(frame.fraction(name))
+        layers: tuple[Any, Any, Any]
+        layers = np.ma.getdata(array).copy(), np.ma.getmaskarray(array), frame.fraction(name)
+        if specs[name].members:
+            layers = _with_statistics(array, layers[2], is_direction=name in turns)
+        values, missing, fraction = (each.reshape(-1, share.size) for each in layers)
         total = spec.fields[name].sent(coupling.output).extensive is True
         by = "total" if total else spec.normalize
         by = "cell" if spec.fields[name].per_area else by

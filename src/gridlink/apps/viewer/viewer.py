@@ -142,10 +142,14 @@ def _keep(edition: Edition, consumer: Consumer, read: Read) -> None:
     snapshot = snapshot_of(consumer.run, coupling, read.frame, read.grid.area)
     edition.kept.add(read.name, snapshot)
     for alarm in edition.alarms.check(read.name, snapshot, read.grid):
+        spec, producer, level = coupling.fields[alarm.field], coupling.producer, alarm.level
+        if spec.members:
+            member, level = divmod(level, spec.levels or 1)
+            producer = f"member {member} of " * (member < spec.members) + coupling.source
         log.warning(
             "%s of %s is %s at %s, in level %d near latitude %g, longitude %g.",
-            *(alarm.field, coupling.producer, alarm.value, alarm.label),
-            *(alarm.level, alarm.lat, alarm.lon),
+            *(alarm.field, producer, alarm.value, alarm.label),
+            *(level, alarm.lat, alarm.lon),
         )
 
 

@@ -65,6 +65,8 @@ def command(
     from gridlink import RunHandle
     from gridlink.apps.stand_in import stand_in
     from gridlink.cli.forcing_options import forcing_of
+    from gridlink.config.members import own_component
 
     handle = RunHandle(folder)
+    component = own_component(handle.spec().components, component)
     stand_in(handle, component, forcing_of(handle.spec, context.params))

@@ -15,6 +15,7 @@ from gridlink.client.getting.confirmation import Confirmation
 from gridlink.client.getting.input import Input, deadline_of
 from gridlink.client.getting.merged_input import MergedInput
 from gridlink.client.getting.read_cursor import ReadCursor, ReadReceipt
+from gridlink.client.getting.stacked_input import StackedInput
 from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.session import Session
 from gridlink.config.bearings import bearings_as_got
@@ -191,7 +192,7 @@ class BetweenInput:
         return Frame(time, self.coupling.window(time), fields, fraction, None, self._specs)
 
 
-AnyInput = Input | MergedInput | BetweenInput
+AnyInput = Input | MergedInput | StackedInput | BetweenInput
 
 
 @in_standard_mode

@@ -31,6 +31,9 @@ class ReadCursor:
     A get may return without an answer from near only if near has `next`, by the log or a note.
     """
 
+    until = m.ANY
+    """Of a lost member's part: the first read that is no longer made."""
+
     def __init__(
         self,
         session: Session,
@@ -100,7 +103,8 @@ class ReadCursor:
         """Reads before this time are known to have been made."""
         if self.is_detached:
             return m.ANY
-        return self._reach if self.is_initial else max(self.next or 0, self._unread)
+        made = self._reach if self.is_initial else max(self.next or 0, self._unread)
+        return made if made < self.until else m.ANY
 
     @property
     def last_read(self) -> int:
@@ -262,6 +266,8 @@ class ReadCursor:
 
     def take_back(self, time: int) -> None:
         """Its get was broken off. The holders still keep the read."""
+        if time >= self.until:
+            return
         if time >= self.coupling.first:
             self._taken_back = time
         elif not self.is_initial:

@@ -151,7 +151,7 @@ def _layouts(run: RunSpec, component: str) -> dict[str, object]:
     return {
         name: (
             (run.begin, each.input.every, each.input.lag, each.input.reduce),
-            {n: (spec.dtype, spec.levels or 1, spec.units) for n, spec in each.fields.items()},
+            {n: (spec.dtype, spec.planes, spec.units) for n, spec in each.fields.items()},
         )
         for name, each in gets_of(run.components, component).items()
     }

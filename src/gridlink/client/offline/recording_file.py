@@ -505,7 +505,7 @@ def frame_layout(coupling: Coupling, cells: int) -> np.dtype[np.void]:
     """For each field its values, mask and fraction, shaped (levels, cells)."""
     fields = []
     for name, spec in sorted(coupling.fields.items()):
-        shape = (spec.levels or 1, cells)
+        shape = (spec.planes, cells)
         parts = [("values", spec.dtype, shape), ("mask", "?", shape), ("fraction", "f8", shape)]
         fields.append((name, parts))
     return np.dtype(fields)

@@ -43,6 +43,7 @@ from gridlink.client.presence import claimant_of, fence_for, live_past
 from gridlink.client.putting.closing_put import ClosingPut
 from gridlink.client.putting.labels import Labels
 from gridlink.config.coupling import Coupling, MergedCoupling, gets_of
+from gridlink.config.members import MEMBER, own_component, written_name
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.config.times.periods import Period, round_up
 from gridlink.errors import ConfigError, GridlinkError, Timeout, UsageError
@@ -227,6 +228,10 @@ class ReplayLink(Link):
         register: Callable[[ComponentSpec], tuple[Registration, Mapping[str, Grid]]],
     ) -> None:
         label = read_label(root)
+        is_any_member = MEMBER not in os.environ and component == written_name(label.component)
+        component = (
+            label.component if is_any_member else own_component(label.run.components, component)
+        )
         if component != label.component:
             raise ConfigError(f"{root} is a recording of {label.component}, not of {component}.")
         self.run, self.spec = label.run, label.run.components[component]
@@ -279,6 +284,8 @@ class ReplayLink(Link):
         return found
 
     def put(self, output: str, t: Any, fields: Any, wait: bool = True) -> Any:
+        if self._of_each_member(output):
+            return self._put_for_members(output, t, fields, wait)
         with self._step("put", output, t, self._outputs, "output") as (sink, time):
             arrays = self._labels.plain(output, fields, time)
             sink.writer.write(arrays, np.empty(sink.writer.capacity, np.uint8), [])
@@ -336,6 +343,8 @@ class ReplayLink(Link):
         return bool(is_early and (coupling.input.initial or playback.has(time)))
 
     def next_time(self, name: str) -> int:
+        if parts := self._of_each_member(name):
+            return min(map(self.next_time, parts))
         if name in self._next:
             return self._next[name]
         time = round_up(self._every(name), self._restart_time)

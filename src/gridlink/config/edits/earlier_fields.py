@@ -313,6 +313,8 @@ def _as_today(old: ReadField, new: Coupling, name: str) -> ReadField:
     now, sent, wanted = new.input.fields[name], old.sent(new.output), new.fields[name]
     if (axis_of(sent), sent.dtype) != (axis_of(wanted), wanted.dtype):
         raise ValueError("with other levels or another type")
+    if bool(old.across) != bool(now.across):
+        raise ValueError("without a member axis" if old.across else "with a member axis")
     had = old.conversion.units if old.conversion else sent.units
     if old.source == now.source:
         field = replace(old, derived=now.derived, conversion=now.conversion)

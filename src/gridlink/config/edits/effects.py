@@ -5,7 +5,7 @@ keep, so `launch.edits` carries the run over.
 """
 
 import filecmp
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from os.path import basename, exists
 
 from msgspec import UNSET
@@ -23,6 +23,7 @@ from gridlink.config.edits.earlier_fields import (
 from gridlink.config.edits.late_declarations import matched, with_gains, with_stored_vectors
 from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.levels import lie_apart
+from gridlink.config.members import member_of, written_name
 from gridlink.config.spec import (
     EDIT_MARKS,
     ComponentSpec,
@@ -82,7 +83,7 @@ def with_settings(stored: RunSpec, run: RunSpec) -> RunSpec:
         )
 
     storage = "memory", "durability", "disposable", "keep_checkpoints"
-    settings = "lost", "stalled", "tls", "end", *storage
+    settings = "lost", "stalled", "tls", "end", "min_members", *storage
     updated = replace(stored, **{key: getattr(run, key) for key in settings})
     components = matched(component, stored.components, run.components)
     return replace(updated, components=components)
@@ -175,10 +176,12 @@ def _refusals(stored: RunSpec, run: RunSpec, remasks: bool) -> Iterator[str]:
     was, now = (_unmarked(replace(each, components={})) for each in (stored, run))
     for change in differences(was, now):
         yield f"run.{change}. Use a new --dir for a new run."
+    yield from _of_members("components", stored.components, run.components)
     for name, new in run.components.items():
         key, old = f"components.{name}", stored.components.get(name)
         if old is None:
             continue
+        yield from _of_members(f"{key}.outputs", old.outputs, new.outputs)
         used = {each.grid for each in old.outputs.values()} | {i.grid for i in old.inputs.values()}
         for grid in used & old.grids.keys() & new.grids.keys():
             if old.grids[grid] != new.grids[grid] and not remasks:
@@ -188,6 +191,13 @@ def _refusals(stored: RunSpec, run: RunSpec, remasks: bool) -> Iterator[str]:
             pair = old.outputs[output], new.outputs[output]
             yield from _of_output(f"{key}.outputs.{output}", *pair)
     yield from _of_reads_between_puts(stored, run)
+
+
+def _of_members(key: str, old: Collection[str], new: Collection[str]) -> Iterator[str]:
+    """`old` and `new` are the names of components, or of one component's outputs."""
+    were, are = ({written_name(n): member_of(n) is None for n in names} for names in (old, new))
+    for name in (name for name in are if were.get(name, are[name]) != are[name]):
+        yield f"{key}.{name}.per_member has changed. {_NEW_NAME}"
 
 
 def _of_reads_between_puts(stored: RunSpec, run: RunSpec) -> Iterator[str]:

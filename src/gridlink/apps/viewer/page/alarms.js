@@ -1,5 +1,6 @@
 // Where and when fields first held NaN or infinity.
 
+import { placeOf } from "./choices.js";
 import { $, element } from "./dom.js";
 import { placeName } from "./map.js";
 
@@ -12,7 +13,9 @@ export function showAlarms(alarms, inputs, onShow) {
   listed = JSON.stringify(alarms);
   const lines = alarms.slice(0, MOST).map((alarm) => {
     const input = inputs.find(({ name }) => name === alarm.input);
-    const level = input.fields.find(({ name }) => name === alarm.field).levels ? `, level ${alarm.level}` : "";
+    const spec = input.fields.find(({ name }) => name === alarm.field);
+    const place = placeOf(spec, alarm.level);
+    const level = (place.member ? `, ${place.member}` : "") + (spec.levels ? `, level ${place.level}` : "");
     const when = alarm.from_start ? `in the first snapshot, ${alarm.label}` : `first at ${alarm.label}`;
     const others = alarm.cells > 1 ? ` (${alarm.cells} cells of the map)` : "";
     const button = element("button", "", "Show");

@@ -1,7 +1,7 @@
 // The chosen field on the map: fetching it, its labels and its controls.
 
 import { markSlider, showAlarms } from "./alarms.js";
-import { chosen, recall, styleOf } from "./choices.js";
+import { chosen, memberNames, placeOf, recall, styleOf } from "./choices.js";
 import { PALETTES, Scale } from "./colours.js";
 import { $, clamp, digitsFor, element, number, say, tone, withUnits } from "./dom.js";
 import { Field } from "./field.js";
@@ -66,7 +66,7 @@ export function advance() {
 
 // Only those that need the viewer. The map can still be read and moved without it.
 function enableControls(enabled) {
-  for (const control of document.querySelectorAll("nav button, #alarms button, #clock button, #slider, #level")) {
+  for (const control of document.querySelectorAll("nav button, #alarms button, #clock button, #slider, #level, #member")) {
     control.disabled = !enabled;
   }
   showButtons();
@@ -81,7 +81,9 @@ function showButtons() {
 function selection() {
   const input = inputs.find(({ name }) => name === chosen.input) ?? inputs[0];
   const spec = input.fields.find(({ name }) => name === chosen.field) ?? input.fields[0];
-  return { input, spec, level: clamp(spec.levels - 1, 0, chosen.level) };
+  const [level, names] = [clamp(spec.levels - 1, 0, chosen.level), memberNames(spec)];
+  const member = names.includes(chosen.member) ? chosen.member : "mean";
+  return { input, spec, level, member, plane: Math.max(0, names.indexOf(member)) * (spec.levels || 1) + level };
 }
 
 async function choose(changes) {
@@ -92,7 +94,7 @@ async function choose(changes) {
 
 async function refresh() {
   const ticket = ++latestTicket;
-  const { input, spec, level } = selection();
+  const { input, spec, plane: level } = selection();
   const query = { input: input.name, field: spec.name, level };
   const fetched = (path, more) => ask(path, { ...query, ...more }).catch(() => null); // The status tells of silence.
   const times = await fetched("times");
@@ -124,7 +126,8 @@ function draw() {
   const { input, spec, level, field, figures } = shown;
   $("title").replaceChildren(...breakable(spec.long_name || spec.name));
   const cells = `${spec.method} to ${input.lon.length - 1}×${input.lat.length - 1} cells`;
-  const about = [spec.long_name && spec.name, input.title, spec.levels && `level ${level}`, cells];
+  const place = placeOf(spec, level);
+  const about = [spec.long_name && spec.name, input.title, place.member, spec.levels && `level ${place.level}`, cells];
   say("subtitle", about.filter(Boolean).join(" · "));
   say("units", spec.units);
   say("notice", field ? "" : `Waiting for the first snapshot of ${input.source}`);
@@ -208,10 +211,11 @@ function moveCursor(place) {
 }
 
 function showAlarm({ input, field, level, time, lon, lat }) {
-  const { grid } = inputs.find(({ name }) => name === input);
+  const { grid, fields } = inputs.find(({ name }) => name === input);
+  const own = placeOf(fields.find(({ name }) => name === field), level);
   if (chosen.cameras[grid]) chosen.cameras[grid] = { ...chosen.cameras[grid], centre: [lon, lat] };
   if (shown) shown.level = null; // Draws it anew, even if it is on the map already.
-  chooseField({ input, field, level, time, place: { lon, lat }, live: false, playing: false });
+  chooseField({ input, field, level: own.level, member: own.member ?? chosen.member, time, place: { lon, lat }, live: false, playing: false });
 }
 
 // A long name may be broken after each underscore.
@@ -227,11 +231,15 @@ function fieldButton(input, spec) {
 
 function chooseField(changes) {
   choose(changes);
-  const { input, spec, level } = selection();
+  const { input, spec, level, member } = selection();
   for (const [other, button] of buttons) Object.assign(button, { ariaPressed: other === spec, tabIndex: other === spec ? 0 : -1 });
   const style = styleOf(input, spec);
   for (const name of ["palette", "low", "high"]) $(name).value = style[name];
   $("fit").ariaPressed = style.fit;
+  const names = memberNames(spec);
+  $("members").hidden = !spec.members;
+  $("member").replaceChildren(...[...names.slice(-2), ...names.slice(0, -2)].map((name) => new Option(name)));
+  $("member").value = member;
   $("levels").hidden = !spec.levels;
   Object.assign($("level"), { max: Math.max(0, spec.levels - 1), value: level });
   showMistakes();
@@ -287,6 +295,7 @@ function connectControls() {
     if (target.validity.valid) choose({ level: +target.value });
     showMistakes();
   };
+  $("member").oninput = ({ target }) => choose({ member: target.value });
   $("slider").oninput = ({ target }) => choose({ time: shown?.times[target.value]?.time, live: false, playing: false });
   $("live").onclick = () => choose({ live: !(chosen.live && flowing), playing: false });
   $("play").onclick = () => choose({ playing: !chosen.playing, live: false });
