@@ -378,7 +378,7 @@ def enter(
     for name, coupling in present.items():
         if isinstance(coupling, MergedCoupling):
             served = coupling.with_all_versions()
-            parts = [opened(PartInput, each) for each in served.each_part()]
+            parts = {part: opened(PartInput, each) for part, each in served.parts.items()}
             inputs[name] = MergedInput(served, parts, registration.grids[coupling.input.grid])
         elif isinstance(coupling, StackedCoupling):
             members = [opened(Input, part.with_all_versions()) for part in coupling.parts]

@@ -48,7 +48,7 @@ class Snapshot(Struct, frozen=True):
         return sum(picture.nbytes for picture in self.fields.values())
 
 
-def _with_statistics(members: Any, fractions: Floats, is_direction: bool) -> tuple[Any, Any, Any]:
+def _with_statistics(members: Any, fractions: Floats, is_direction: bool) -> list[Any]:
     """Values, masks and fractions, with the mean and the spread as two more members.
 
     A direction has neither, so they are missing.
@@ -57,19 +57,18 @@ def _with_statistics(members: Any, fractions: Floats, is_direction: bool) -> tup
     fields = [counted[member] for member in range(len(members))]
     values, masks = zip(across("mean", fields), across("std", fields), strict=True)
     shares = [fraction_across(fractions, len(members), mask) for mask in masks]
-    return (
+    return [
         np.concatenate([np.ma.getdata(members), values]),
         np.concatenate([np.ma.getmaskarray(members), masks]),
         np.concatenate([fractions, shares]),
-    )
+    ]
 
 
 def snapshot_of(run: RunSpec, coupling: Coupling, frame: Frame, area: Floats) -> Snapshot:
     spec, share, pictures = coupling.input, area.ravel() / area.sum(), {}
     turns, specs = bearings_as_got(coupling), coupling.fields
     for name, array in frame.items():
-        layers: tuple[Any, Any, Any]
-        layers = np.ma.getdata(array).copy(), np.ma.getmaskarray(array), frame.fraction(name)
+        layers: list[Any] = [array.data.copy(), np.ma.getmaskarray(array), frame.fraction(name)]
         if specs[name].members:
             layers = _with_statistics(array, layers[2], is_direction=name in turns)
         values, missing, fraction = (each.reshape(-1, share.size) for each in layers)

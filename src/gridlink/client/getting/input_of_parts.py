@@ -4,7 +4,7 @@ A get takes all parts or none. If it fails part of the way, the frames that it h
 next try. If the rank dies there, the brokers still keep each part's last read.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping
 from typing import Generic, TypeVar
 
 import numpy as np
@@ -23,9 +23,9 @@ Part = TypeVar("Part", bound=Input)
 class InputOfParts(Generic[Whole, Part]):
     wants_building = False
 
-    def __init__(self, coupling: Whole, parts: Sequence[Part]) -> None:
+    def __init__(self, coupling: Whole, parts: Mapping[str, Part]) -> None:
         self.coupling, self.parts = coupling, parts
-        self.cursors, self._last = [part.cursor for part in parts], parts[-1]
+        self.cursors, self._last = [part.cursor for part in parts.values()], [*parts.values()][-1]
         self.cursor = self._last.cursor
         self._held: dict[ReadCursor, int] = {}
         """Of a get that has not returned: the parts that have their frames, and of which time."""
@@ -34,19 +34,21 @@ class InputOfParts(Generic[Whole, Part]):
 
     @property
     def waited(self) -> float:
-        return sum(part.waited for part in self.parts)
+        return sum(part.waited for part in self.parts.values())
 
     @waited.setter
     def waited(self, seconds: float) -> None:
-        for part in self.parts:
+        for part in self.parts.values():
             part.waited = seconds / len(self.parts)
 
     @property
     def has_sources(self) -> bool | None:
-        return any(part.has_sources for part in self.parts) if self._has_fetched else None
+        return any(part.has_sources for part in self.parts.values()) if self._has_fetched else None
 
     def reached(self) -> Bools:
-        return np.asarray(np.any([part.reached() for part in self.parts if part.assembler], axis=0))
+        return np.asarray(
+            np.any([part.reached() for part in self.parts.values() if part.assembler], axis=0)
+        )
 
     def next_time(self) -> int:
         if self.cursor.next is not None:
@@ -75,7 +77,7 @@ class InputOfParts(Generic[Whole, Part]):
         """
         if time != self.cursor.next:
             self._check_first(time, deadline_of(began, timeout))
-        for part in self.parts:
+        for part in self.parts.values():
             if self._held.get(part.cursor) != time and time < part.cursor.until:
                 self._held.pop(part.cursor, None)
                 self._frames[part.cursor] = part.fetch(time, began, timeout)

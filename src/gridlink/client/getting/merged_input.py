@@ -1,6 +1,6 @@
 """A merged input at one rank: its parts are read in turn, and their frames become one."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping
 
 from gridlink.client.frame import Frame
 from gridlink.client.getting.input import Input
@@ -26,7 +26,7 @@ class PartInput(Input):
 
 class MergedInput(InputOfParts[MergedCoupling, PartInput]):
     def __init__(
-        self, coupling: MergedCoupling, parts: Sequence[PartInput], share: LocalCells
+        self, coupling: MergedCoupling, parts: Mapping[str, PartInput], share: LocalCells
     ) -> None:
         super().__init__(coupling, parts)
         self._share = share
@@ -34,7 +34,7 @@ class MergedInput(InputOfParts[MergedCoupling, PartInput]):
 
     def fetch(self, time: int, began: float, timeout: float | None) -> Frame:
         self._fetch_parts(time, began, timeout)
-        assemblers = [part.part_assembler for part in self.parts]
+        assemblers = [part.part_assembler for part in self.parts.values()]
         if self._merger is None or self._merger.parts != assemblers:  # Each plan has its own.
             self._merger = Merger(self.coupling, self._share, assemblers)
         frame, read = self._merger.merge(time), self.coupling.input

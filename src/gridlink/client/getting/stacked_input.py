@@ -22,7 +22,7 @@ class StackedInput(InputOfParts[StackedCoupling, Input]):
             part.cursor.until = coupling.first_without(member)
         order = sorted(parts, key=lambda member: parts[member].cursor.until)
         self._members = [m for m in order if parts[m].cursor.until > coupling.first]
-        super().__init__(coupling, [parts[member] for member in self._members])
+        super().__init__(coupling, {str(member): parts[member] for member in self._members})
 
     def fetch(self, time: int, began: float, timeout: float | None) -> Frame:
         made = zip(self._members, self._fetch_parts(time, began, timeout), strict=True)
