@@ -75,3 +75,7 @@ freed inodes. It was not built, since it matters only on file systems that were 
 It counts as sealed if its recorded inode and generation match, and its manifest was not born after its last write. Its first seal name is then the
 name by which its archives know it. `launch/upgrade/folder.py` is the one place for steps that convert a folder. The format number is raised
 last, so a crash repeats them.
+
+With neither birth times nor generations, a copy by `cp -r` on its original's freed inode passes that test. It could then greet the original's next job.
+No better test is needed: brokers of this release start only under a seal, so a folder that an earlier release last started greets nobody. `adopt` seals
+without a start, and so records that its brokers are still the old ones.

@@ -121,5 +121,5 @@ script holds. That adds no step to a job's start.
 ## What is not fenced
 
 - Slurm's word that a node is down is taken for its death. If its brokers live on, the checks after each write stop them from confirming
-  anything on disk. NFS mounted with `nocto`, or a file system that caches names and keeps no modes, can delay that.
+  anything on disk. A file system that caches names and keeps no modes can delay that. So could NFS mounted with `nocto`, which is now refused.
 - The etcd member in `data/NAME/etcd/` stays where it is. It belongs on a local disk.

@@ -114,11 +114,24 @@ def test_nor_does_such_a_copy_of_a_folder_that_has_no_seal(start_run):
     manifest = run.folder.manifest()
     home = replace(manifest.home, inode=run.dir.stat().st_ino, inode_generation=0)  # As on NFS.
     run.folder.write_manifest(replace(manifest, home=home))
-    assert run.folder.run_id() == manifest.identity.run and run.folder.seal_name() == home.nonce
+    assert run.folder.has_started() and run.folder.seal_name() == home.nonce
     time.sleep(0.02)  # File times move in steps of some milliseconds.
     shutil.copy2(run.folder.manifest_file, run.path / "backup")
     (run.path / "backup").replace(run.folder.manifest_file)
-    assert run.folder.run_id() == UNSTARTED
+    assert run.folder.run_id() == UNSTARTED and not run.folder.has_started()
+
+
+def test_nor_does_one_that_nothing_tells_from_a_folder_of_an_earlier_release(start_run):
+    """As where the file system gives neither birth times nor generations."""
+    run = start_run(pair(), up=False)
+    stored.unpack("power_cut_0.7.0.tar.gz", run.dir)
+    manifest = run.folder.manifest()
+    home = replace(manifest.home, inode=run.dir.stat().st_ino, inode_generation=0)
+    run.folder.write_manifest(replace(manifest, home=home))
+    assert run.folder.has_started() and run.folder.run_id() == UNSTARTED
+    for _ in range(2):
+        seal_now(run.folder)
+        assert run.folder.has_started() and run.folder.run_id() == UNSTARTED
 
 
 def test_nor_does_one_whose_files_have_all_been_given_new_times(start_run):
@@ -128,10 +141,11 @@ def test_nor_does_one_whose_files_have_all_been_given_new_times(start_run):
     if not (generation := inode_generation(run.dir)):
         pytest.skip("This file system does not tell an inode's generations apart.")
     manifest = run.folder.manifest()
-    for recorded, greeted in (generation, manifest.identity.run), (generation + 1, UNSTARTED):
+    for recorded in generation, generation + 1:
         home = replace(manifest.home, inode=run.dir.stat().st_ino, inode_generation=recorded)
         run.folder.write_manifest(replace(manifest, home=home))
-        assert run.folder.run_id() == greeted
+        assert run.folder.has_started() == (recorded == generation)
+        assert run.folder.run_id() == UNSTARTED
 
 
 def restore_in_place(path):

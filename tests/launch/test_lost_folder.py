@@ -126,7 +126,13 @@ def test_a_file_system_without_locks_is_named(start_run, monkeypatch, number):
 
 @pytest.mark.parametrize(
     ("options", "refused"),
-    [("localflock", True), ("nolock", True), ("local_lock=all", True), ("flock", False)],
+    [
+        ("localflock", True),
+        ("nolock", True),
+        ("local_lock=all", True),
+        ("nocto", True),
+        ("flock", False),
+    ],
 )
 def test_locks_that_other_nodes_cannot_see_are_refused(start_run, monkeypatch, options, refused):
     run = start_run(coupled(), up=False)

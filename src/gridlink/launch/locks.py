@@ -198,6 +198,12 @@ def require_shared_locks(folder: RunFolder) -> None:
             f"{folder.path} is on {mount.point}, which is mounted with `{min(local)}`. Other "
             f"nodes do not see its locks, so two jobs could use the folder at once. {_REMEDY}"
         )
+    if mount and "nocto" in mount.options:
+        raise ConfigError(
+            f"{folder.path} is on {mount.point}, which is mounted with `nocto`. A broker might not "
+            "see that another has taken its disk over, and so acknowledge puts that the other "
+            "lacks. Mount it without that option, or give --dir a folder elsewhere."
+        )
 
 
 def seems_free(path: Path) -> bool:

@@ -66,6 +66,8 @@ class RunManifest(Struct, kw_only=True):
     seal: Seal | None = None
     is_unstarted: bool = False
     """It was written anew, and was then sealed by a command that starts no broker."""
+    has_old_brokers: bool = False
+    """Such a command has sealed it, and an earlier release made its last start."""
     home: Home | None = None
     crossing: str = ""
     """An earlier release had these two in place of a seal."""
@@ -318,7 +320,9 @@ class RunFolder:
 
     def reseal(self) -> None:
         """As `create`, for a stopped run that is not being started."""
-        self.create(replace(self.manifest(), is_unstarted=not self.has_started()))
+        manifest = self.manifest()
+        is_old = manifest.has_old_brokers or not manifest.seal
+        self.create(replace(manifest, is_unstarted=not self.has_started(), has_old_brokers=is_old))
 
     def _renew_seal(self, name: str) -> Seal:
         """A live run keeps its seal, since other hosts may have cached the manifest."""
@@ -460,11 +464,15 @@ class RunFolder:
         return stamp.Stamp(Identity(run), "" if run else self._token_hash())
 
     def run_id(self) -> str:
-        """The run to greet, if the folder knows it. A copy's cards name its original's brokers."""
+        """The run to greet, if the folder knows it. A copy's cards name its original's brokers.
+
+        A folder that an earlier release last started has no brokers that this one could greet.
+        """
         manifest = self.manifest()
         if manifest.identity is None or not (manifest.seal or manifest.home):
             return ""
-        if self.data_dir("").exists() and not self.has_started():
+        is_old = manifest.has_old_brokers or not manifest.seal
+        if self.data_dir("").exists() and (is_old or not self.has_started()):
             return UNSTARTED
         return manifest.identity.run
 
