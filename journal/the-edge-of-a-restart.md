@@ -57,8 +57,13 @@ round of reports. That is usually over before the first put. A long replay chang
 The wait graph first led from a reader through any waiting rank that the coordinator had yet to hear of. A harsh seed then gave a false `Deadlock`,
 while that rank's answer was held up by a partition. It now leads only through a rank that waits in a get, and whose own holder says that it still owes.
 
-**Limit.** If a model is killed and started by hand while its brokers run, a rank that had yet to join passes for one of the killed launch
-(`half_joined`). A slow rank of a model that goes on makes the same calls.
+If a model was killed and started by hand while its brokers ran, a rank that had yet to join passed for one of the killed launch
+(`half_joined`), and a rank that had finished was not awaited. The missing fact was which start a process belongs to. `srun` and Open MPI's `mpirun` name each start in
+their variables, so a rank now gives that name as it joins, if the launcher has started at least as many processes as the component has ranks. Another name begins a launch,
+in which a finished rank is awaited too (`start_unheeded`, `finish_outlives_start`).
+
+**Limit.** Ranks that a shell starts one by one have no such name, and MPICH's `mpiexec` puts none into the environment. A slow rank whose peer has crashed for good then makes the
+same calls as the first rank of a new start, and must have its step read. `vouching/03` is an expected failure beside that test.
 
 An edit carries the first withheld put over to the new ranks. It was at first refused instead, which stopped a run whose rank had only joined, and had then been stopped.
 
@@ -73,6 +78,10 @@ Each gave a mixed frame with real ranks, and has a test in `tests/runs/test_vouc
 | A model with checkpoints asked `next_time(output)`, as for its log, made a get, and replayed | A get that an earlier life has made vouches only up to the first put after its time. Vouching for less could hang a model whose put precedes its get, and which then waits in MPI |
 | An edit left one rank, which needs no vouching, and the withheld step was served | The edit begins a launch, and a single rank that has launches vouches too |
 | A restart spared a detached rank, and the coordinator asked only whether that rank was replaced | It asks up to the first rank that has not detached |
+
+A model without checkpoints whose step is a get and then a put repeats that get before it replays the put. The get vouched for the put, so a frame could mix two lives
+(`repeat_vouches`). A read that an earlier life has made needs no withheld put, so that get need not vouch in order to return. It now vouches as it does with checkpoints: only
+after `next_time(output)`. The price falls on a rank that repeats a get, leaves out a saved put without asking, and then waits in MPI. Its peers wait, and the wait names it and the remedy.
 
 A later reader found a sixth. A rank caught `ReplayMismatch`, asked `next_time(output)`, as for its log, and closed. The question made the close
 look like the end of a finished replay, so it vouched for the put that had raised. That is open, as `vouching/02`. Letting only a put or a get vouch

@@ -332,6 +332,7 @@ CASES = [
     Case("edge", "edge_twice", "STEPS=1"),
     Case("edge", "edge_rank_alone", "ALONE=true ATTEMPTS=2 STEPS=1"),
     Case("edge", "edge_power_cut", "POWER_CUTS=true STEPS=1 ATTEMPTS=2 LAUNCHES=1"),
+    Case("edge", "edge_by_a_launcher", "LAUNCHER=true STEPS=1"),
     Case("vouch", "vouch", "DETACHES=true"),
     Case("vouch", "vouch_lagged", "LAG=1"),
     Case("vouch", "vouch_own_record", "CHECKPOINTS=false DETACHES=true"),
@@ -352,6 +353,9 @@ CASES = [
     flaw("edge", "survivor_unlisted", MIXED, "ALONE=true STEPS=1 ATTEMPTS=2"),
     flaw("edge", "recall_is_no_launch", MIXED),
     flaw("edge", "half_joined", MIXED),
+    flaw("edge", "start_unheeded", MIXED, "LAUNCHER=true"),
+    flaw("edge", "finish_outlives_start", MIXED, "LAUNCHER=true"),
+    flaw("vouch", "repeat_vouches", "before its replay", "CHECKPOINTS=false"),
     # Rule 33: what is final.
     Case("final", "final", "LAG=0"),
     Case("final", "final_lagged", "LAG=1 CYCLE=false"),

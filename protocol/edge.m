@@ -5,7 +5,7 @@
 type Flaw: enum {
   none, no_edge, kept_withheld_instead, packets_at_once, mean_by_first_put, join_vouches, old_verdict,
   hold_forgotten, one_report, dead_survivor, survivor_unlisted, recall_is_no_launch, crash_finishes,
-  half_joined
+  half_joined, start_unheeded, finish_outlives_start
 };
 
 const
@@ -13,6 +13,7 @@ const
   MEAN: false;          -- whether a read holds all the steps up to its own
   ALONE: false;         -- whether one rank may restart while the other lives on
   POWER_CUTS: false;
+  LAUNCHER: false;      -- whether a launcher that names its starts, such as mpirun, may restart the model
 
 type
   Step: 1..STEPS;  Time: 1..STEPS + 1;  Rank: 0..1;  Attempt: 1..ATTEMPTS;  Launch: 0..LAUNCHES;
@@ -33,6 +34,7 @@ var
   given: array [Rank] of Launch;                            -- by its claim
   launch: Launch; launch_of: array [Rank] of Launch;        -- the coordinator's records
   has_lived, replaced: array [Rank] of boolean;
+  is_new_start: boolean;                                    -- the ranks' start has another name than the launch's
   verdict: record known: boolean; owes: Range; end;
   report: array [Rank] of Report;                           -- in the coordinator's memory
   checkpoint: Time;
@@ -67,13 +69,16 @@ startstate begin
   clear report; clear taken; clear stands_by; clear verdict;
   for r: Rank do shard[r].withheld_from := STEPS + 1; end;
   disk := shard; launch := 0; verdict.known := true; checkpoint := 1; attempt := 1; over := false;
+  is_new_start := false;
 end;
 
 ruleset r: Rank do
   rule "a rank claims a life"
-    process[r] = absent & (launch < LAUNCHES | !has_lived[r] | launch_of[r] != launch)
+    process[r] = absent & (launch < LAUNCHES | (!is_new_start & (!has_lived[r] | launch_of[r] != launch)))
   ==> begin
-    if has_lived[r] & launch_of[r] = launch then
+    if is_new_start | (has_lived[r] & launch_of[r] = launch) then
+      if is_new_start & FLAW != finish_outlives_start then for o: Rank do replaced[o] := true; end; end;
+      is_new_start := false;
       launch := launch + 1; clear report;
       if FLAW != old_verdict then clear verdict; end;
     end;
@@ -176,9 +181,12 @@ rule "a supervisor restarts the model" attempt < ATTEMPTS ==> begin
   for r: Rank do replaced[r] := true; end;
 end;
 
--- Nothing tells a rank that had yet to join, or had finished, from one of the attempt that goes on.
+rule "the model is killed, and its launcher is run again" LAUNCHER & attempt < ATTEMPTS
+==> begin end_attempt(); is_new_start := FLAW != start_unheeded; end;
+
+-- With no launcher, nothing tells a rank that had yet to join, or had finished, from one of the attempt that goes on.
 rule "the model is killed, and started by hand"
-  attempt < ATTEMPTS & forall r: Rank do
+  !LAUNCHER & attempt < ATTEMPTS & forall r: Rank do
     shard[r].state != finished & (
       FLAW = half_joined
       | (process[r] != absent & process[r] != claimed & shard[r].launch = launch

@@ -3,11 +3,11 @@
 -- Rank r reads only the other model's rank r. In each step, from 1, a rank makes one put and one get.
 -- `kept_withheld_too` withholds from step 1 on, as if a third rank of each model had put nothing.
 
-type Flaw: enum { none, kept_withheld_too, gets_never_vouch, next_time_unheeded };
+type Flaw: enum { none, kept_withheld_too, gets_never_vouch, next_time_unheeded, repeat_vouches };
 
 const
   FLAW: none; STEPS: 2; LAG: 0;
-  CHECKPOINTS: true;    -- or else each rank goes on from its own record
+  CHECKPOINTS: true;    -- or else each rank goes on from its own record, which may be from before its last get
   DETACHES: false;      -- whether the first rank may give up its gets
 
 type Time: 1..STEPS + 1;  Model: 0..1;  Rank: 0..1;
@@ -47,13 +47,16 @@ end;
 
 ruleset m: Model; r: Rank do alias own: ranks[m][r] do
   rule "a rank puts" is_to_put(m, r) ==> begin
+    assert own.to_put >= own.kept | own.to_put >= own.vouched "a put is vouched for before its replay";
     own.to_put := own.to_put + 1;
     if own.vouched < own.to_put then own.vouched := own.to_put; end;
     if own.to_put > own.next then own.next := own.to_put; end;
   end;
 
   rule "a rank begins a get" !is_to_put(m, r) & !own.detached & own.to_get <= STEPS ==> begin
-    if CHECKPOINTS ? own.skips & FLAW != next_time_unheeded : FLAW != gets_never_vouch then
+    if (own.skips & FLAW != next_time_unheeded)
+      | (!CHECKPOINTS & FLAW != gets_never_vouch & (own.to_get >= own.got | FLAW = repeat_vouches))
+    then
       -- A repeated get vouches only up to the first put after it.
       if own.to_get >= own.got | own.to_get >= STEPS then own.vouched := STEPS + 1;
       elsif own.vouched < own.to_get + 2 then own.vouched := own.to_get + 2;
@@ -68,14 +71,18 @@ ruleset m: Model; r: Rank do alias own: ranks[m][r] do
   ==> begin own.vouched := STEPS + 1; end;
 end; end;
 
-ruleset first_skips: boolean; second_skips: boolean do
+-- With checkpoints, `first` and `second` say which models skip their replay. Without, which ranks go back to their last get.
+ruleset first: boolean; second: boolean do
   rule "both models crash" !has_crashed ==> begin
     has_crashed := true;
     for m: Model do for r: Rank do alias own: ranks[m][r] do
       own.kept := own.next; own.vouched := 1; own.got := own.to_get;
       if CHECKPOINTS then
-        own.skips := m = 0 ? first_skips : second_skips;
+        own.skips := m = 0 ? first : second;
         own.to_put := own.skips ? own.next : 1; own.to_get := 1;
+      elsif (r = 0 ? first : second) & own.to_get > 1 then
+        own.to_get := own.to_get - 1;
+        if own.to_put > own.to_get then own.to_put := own.to_get + (own.puts_first ? 1 : 0); end;
       end;
     end; end; end;
   end;

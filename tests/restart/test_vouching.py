@@ -189,9 +189,9 @@ def test_a_get_vouches_once_a_replay_that_did_not_wait_is_accepted(story, settin
     read(south, 0, input="air", cells=SOUTH), air.result()
 
 
-def crash_after_gets(story, **use):
+def crash_after_gets(story, settings=OCEAN, **use):
     """In each step the ocean gets and then puts. Only its southern rank has put step 20."""
-    run = story(model("ocean", puts=True, reads={"air": use}, **OCEAN) + TWO_WAY, brokers=4)
+    run = story(model("ocean", puts=True, reads={"air": use}, **settings) + TWO_WAY, brokers=4)
     air, south, north = run.link("air", broker="b2"), ocean(run, 0), ocean(run, 1)
     for t in 0, 10, 20:
         put(air, t)
@@ -221,6 +221,24 @@ def test_repeated_gets_vouch_for_the_puts_that_a_model_leaves_out(story):
     south, north = ocean(run, 0), ocean(run, 1)
     south.next_time("out"), put(north, 0, 10, 20, cells=NORTH)
     read(south, 0, 10, 20, input="air", cells=SOUTH), read(air, 20)
+
+
+def test_without_checkpoints_a_repeated_get_leaves_its_step_to_be_replayed(story):
+    run, air = crash_after_gets(story, {"ranks": 2})
+    south, north = ocean(run, 0), ocean(run, 1)
+    south.get("air", 20), north.get("air", 20), put_other_values(north, 20)
+    get = awaits_vouching(run, Pending(air.get, "ocean", 20).still_waits())
+    with pytest.raises(gridlink.ReplayMismatch):
+        put_other_values(south, 20)
+    awaits_vouching(run, get)
+    air.abort()
+
+
+def test_it_vouches_if_the_model_has_asked_next_time(story):
+    run, air = crash_after_gets(story, {"ranks": 2})
+    south, north = ocean(run, 0), ocean(run, 1)
+    assert south.next_time("out") == 30
+    south.get("air", 20), put(north, 20, cells=NORTH), read(air, 20)
 
 
 def crash_with_two_outputs(story, *saved):
@@ -292,6 +310,61 @@ def test_a_rank_that_restarts_alone_waits_for_no_replay(story, peer):
     put(south, 0, 10, cells=SOUTH), put(north, 0, cells=NORTH), north.abort()
     {"lives on": int, "has finished": south.close, "has detached": south.detach}[peer]()
     put(ocean(run, 1), 0, 10, cells=NORTH), read(air, 0, 10)
+
+
+LAUNCHERS = {
+    "mpirun": ({"OMPI_COMM_WORLD_RANK": "0", "OMPI_COMM_WORLD_SIZE": "2"}, "PMIX_NAMESPACE"),
+    "srun": ({"SLURM_PROCID": "0", "SLURM_STEP_NUM_TASKS": "2"}, "SLURM_STEP_ID"),
+}
+
+
+@pytest.fixture(params=LAUNCHERS)
+def launch(request, monkeypatch):
+    """Gives the ranks that join from now on the variables of another start of the launcher."""
+    variables, start = LAUNCHERS[request.param]
+
+    def launch(number):
+        for name, value in (variables | {start: str(number)}).items():
+            monkeypatch.setenv(name, value)
+
+    return launch
+
+
+def test_a_rank_that_had_yet_to_join_is_of_its_launcher_s_new_start(story, launch):
+    run = story(pair(OCEAN), brokers=4)
+    air = run.link("air", broker="b2")
+    launch(1), put(south := ocean(run, 0), 0, cells=SOUTH), south.abort()
+    launch(2), put(ocean(run, 1), 0, cells=NORTH)
+    get = awaits_vouching(run, Pending(read, air, 0))
+    put(ocean(run, 0), 0, cells=SOUTH), get.result()
+
+
+def test_a_rank_that_had_finished_is_awaited_if_its_launcher_is_run_again(story, launch):
+    run = story(pair(OCEAN), brokers=4)
+    air = run.link("air", broker="b2")
+    launch(1), put(south := ocean(run, 0), 0, 10, cells=SOUTH), south.close()
+    put(north := ocean(run, 1), 0, cells=NORTH), read(air, 0), north.abort()
+    launch(2), put(ocean(run, 1), 0, 10, cells=NORTH)
+    get = awaits_vouching(run, Pending(read, air, 10))
+    put(ocean(run, 0), 0, 10, cells=SOUTH), get.result()
+
+
+def test_a_slow_rank_of_the_same_start_awaits_no_peer_that_has_crashed(story, launch):
+    run = story(pair(OCEAN), brokers=4)
+    air = run.link("air", broker="b2")
+    launch(1), put(south := ocean(run, 0), 0, cells=SOUTH), south.abort()
+    put(ocean(run, 1), 0, cells=NORTH), read(air, 0)
+
+
+@open_bug("vouching/03")
+def test_with_no_launcher_a_rank_that_had_yet_to_join_is_of_a_new_start_too(story):
+    """The calls are those of the test above, in which the step must be read."""
+    run = story(pair(OCEAN), brokers=4)
+    air = run.link("air", broker="b2")
+    put(south := ocean(run, 0), 0, cells=SOUTH), south.abort()
+    put_other_values(ocean(run, 1), 0)
+    found = outcome(air.get, "ocean", 0)
+    promised(isinstance(found, gridlink.PeerLost), "the frame mixes two lives")
 
 
 def test_a_restart_that_spares_a_detached_rank_ends_the_launch_all_the_same(story):

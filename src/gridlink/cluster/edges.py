@@ -7,8 +7,9 @@ on, a step is served only once every rank has *vouched* for its saved piece of t
 putting the same bytes again. `client.net.vouching` lists the other ways.
 
 A *launch* is one start of the component's ranks. A new one begins when a rank joins for the second
-time since the last one began, or for the first time since a restart or a stop of the run. What was
-vouched in an earlier launch counts only if that life shows that it is still there.
+time since the last one began, or for the first time since a restart or a stop of the run, or from
+another start of `mpirun` or `srun`. What was vouched in an earlier launch counts only if that life
+shows that it is still there, or has finished and is not being started again.
 
 Shards report what their ranks owe, and the coordinator records the sum in the component's record.
 A new coordinator is sent the last reports again.
@@ -46,6 +47,8 @@ class Launch(Struct):
     """The component's `restarts` and the run's `fence` as it began. Any change ends it."""
     ranks: set[int]
     """Those that have a life in it."""
+    start: str = ""
+    """The last start of all the ranks that a launcher has named."""
 
 
 @dataclass
@@ -113,14 +116,16 @@ class Edges:
             self._edges[component] = Edge(launch, self._view.specs[component].ranks)
         return self._edges[component]
 
-    def begin_life(self, component: str, rank: int, lives: list[int]) -> None:
+    def begin_life(self, component: str, rank: int, lives: list[int], start: str) -> None:
         """Put a rank's new life, which `lives` already counts, in this launch or in a new one."""
         record, launch = self._view.components[component], self._launches.get(component)
         if not needs_vouching(self._view.specs[component], record):
             return
         now = record.launch, record.restarts, self._view.run.fence
         if launch is None and not record.launch and sum(lives) == 1:  # Nothing has been put yet.
-            self._launches[component] = Launch(*now, set())
+            self._launches[component] = Launch(*now, set(), start)
+        elif start and not (launch and launch.start == start):
+            self._begin(component, record.launch + 1, start)
         elif (
             not launch
             or rank in launch.ranks
@@ -157,9 +162,12 @@ class Edges:
         if (unvouched := edge.unvouched()) not in (None, record.unvouched):
             self._publish(f"component/{component}", replace(record, unvouched=unvouched))
 
-    def _begin(self, component: str, number: int) -> None:
-        record = self._view.components[component]
-        self._launches[component] = Launch(number, record.restarts, self._view.run.fence, set())
+    def _begin(self, component: str, number: int, new_start: str = "") -> None:
+        record, last = self._view.components[component], self._launches.get(component)
+        if new_start:
+            record = replace(record, whole_launch=number)
+        now, start = (record.restarts, self._view.run.fence), last.start if last else ""
+        self._launches[component] = Launch(number, *now, set(), new_start or start)
         self._publish(f"component/{component}", replace(record, launch=number, unvouched=None))
 
     def _add(self, component: str, ranks: set[int]) -> None:

@@ -88,6 +88,7 @@ class VouchingReports:
         owed = {name: stream.unvouched for name, stream in streams if stream.unvouched}
         found = m.RankVouching(rank, member.life, "unknown", {}, {})
         is_void_close = is_void(view, component, rank, member)
+        is_void_close |= member.launch < record.whole_launch
         is_meant = not member.broke_off or view.has_exited(component, rank, member.life)
         if member.launch == record.launch and not is_void_close:
             found.state = "present"

@@ -39,6 +39,10 @@ _SIZE_VARIABLES = {
     "FLUX_TASK_RANK": "FLUX_JOB_SIZE",
     "SLURM_PROCID": "SLURM_STEP_NUM_TASKS",
 }
+_START_VARIABLES = {
+    "OMPI_COMM_WORLD_RANK": ["PMIX_NAMESPACE"],
+    "SLURM_PROCID": ["SLURM_JOB_ID", "SLURM_STEP_ID"],
+}
 _BROKER_START = 10.0
 """Seconds after a launcher has written the run's manifest, in which its broker may yet come."""
 
@@ -118,6 +122,17 @@ def find_rank(component: str, ranks: int, rank: int | None = None) -> int:
     return int(rank)
 
 
+def find_start(ranks: int) -> str:
+    """The name of this start of `mpirun` or `srun`, if that has started all the ranks.
+
+    It is empty under `gridlink run`, which tells the coordinator of its restarts itself.
+    """
+    for variable, names in () if STARTED_BY in os.environ else _START_VARIABLES.items():
+        if variable in os.environ and not _counts_fewer(variable, ranks):
+            return ".".join(os.environ[name] for name in names if name in os.environ)
+    return ""
+
+
 @dataclass
 class RunLocator:
     """The brokers that a process can ask, as its run folder lists them."""
@@ -186,6 +201,10 @@ class RunLocator:
         """The folder's only broker, if it runs on this machine under another host name."""
         cards = self.folder.cards() if len(self.folder.brokers()) == 1 else []
         return [card for card in cards if is_listening(local_address(card.life))]
+
+    def start(self, component: str) -> str:
+        spec = self.manifest.run.components.get(component)
+        return find_start(spec.ranks) if spec else ""
 
     def machine(self) -> str | None:
         """Brokers on this machine are reached through shared memory."""

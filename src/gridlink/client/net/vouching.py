@@ -64,13 +64,14 @@ class Vouching:
         self._differed[output] = before
 
     def getting(self, time: int, is_repeat: bool) -> None:
-        """A get begins. Without checkpoints, a model goes on from wherever it had stopped.
+        """A get begins. It vouches for the outputs whose puts the model is not going to replay.
 
-        After a read that an earlier life has made, the model may still replay later puts. So that
-        get vouches only for the puts that may have come before it: up to the first after its time.
+        A model may replay if it has checkpoints, or repeats a read that an earlier life has made.
+        It then shows otherwise by asking `next_time(output)`. Even so, a repeated get vouches only
+        for the puts that may have come before it: up to the first after its time.
         """
         before = self._left_behind(time)
-        for name in self._skipping if self._has_checkpoints else self.owed:
+        for name in self._skipping if self._has_checkpoints or is_repeat else self.owed:
             reached = next_due(self._periods[name], time) + 1 if is_repeat else m.ANY
             before[name] = max(reached, before.get(name, 0))
         self._vouch(before)

@@ -132,7 +132,8 @@ class RootCauseClassifier:
         state += (
             f', and has yet to vouch for its puts of "{coupling.input.output}" from t={time}. '
             f"{key[0]} has restarted, so its ranks' new puts are served only once the others have "
-            "repeated their saved ones, or have gone on past them"
+            "repeated their saved ones, or have gone on past them, as by asking next_time(output) "
+            "before a get"
         )
         found = _failing(root.kind, key, time, state, error, left)
         found.idle = root.idle

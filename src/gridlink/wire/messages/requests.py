@@ -33,6 +33,8 @@ class RegisterRank(Request):
     """The fingerprint of its run file."""
     machine: str | None = None
     """The one that it runs on, if a broker does too."""
+    start: str = ""
+    """The launcher's name for this start of all the component's ranks, if it has one."""
 
 
 class RegisterRankReply(Reply):
