@@ -8,8 +8,11 @@ import numpy as np
 import pytest
 
 from gridlink import Grid
+from gridlink.client.net.congestion import Congestion
 from tests.chaos.network import leave_host_network
 from tests.harness import Run
+from tests.support.native import planned_pair, until_native
+from tests.support.stories import globe
 
 STEPS = 16
 RUN_FILE = """
@@ -65,3 +68,24 @@ def test_only_a_queue_between_machines_changes_how_pieces_are_sent(tmp_path, apa
     if found == "no namespace":
         pytest.skip("needs the right to make namespaces")
     assert found is apart
+
+
+def test_long_puts_are_native_on_a_slow_link_and_notice_when_it_queues(story, monkeypatch):
+    """The link never shows that it is fast, so it is looked at before each piece."""
+    looks, queues = [], []
+    monkeypatch.setattr(Congestion, "_queues", lambda _: looks.append(1) or bool(queues))
+    run, grid = story(planned_pair()), globe(256, 128)
+    ocean, air = (run.join(name, grid=grid) for name in ("ocean", "air"))
+
+    def step(ocean, air, t):
+        x = np.random.default_rng(t).random(grid.shape)
+        ocean.put("out", t, {"x": x})
+        np.testing.assert_allclose(air.get("ocean", t)["x"], x)
+
+    with ocean, air:
+        assert len(looks) == 0 and next(until_native(ocean, air, step)) <= 10 * len(looks)
+        queues.append(True), until_native(ocean, air, step)
+        sock, before = ocean._session.holders[1].channel.sock, len(looks)
+        assert sock.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) == 192 << 10
+        until_native(ocean, air, step)
+        assert len(looks) == before

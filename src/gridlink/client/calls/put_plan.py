@@ -69,8 +69,8 @@ class PutPlan(_calls.Put):
         self.put = template(put, "time", "slot", "size", "digest", "rows", "ticket")
         self.stored = template(m.Stored(0), "ticket")
         self.doorbell = template(session.addressed(m.Committed()))
-        self.least_in_file, self._congestion = m.ANY, far.connection.congestion
-        if far.channel.SENDS_FILES and self._congestion is None:
+        self.least_in_file, self.least_judged = m.ANY, SEND_FROM_FILE
+        if far.channel.SENDS_FILES:
             self.file, self.least_in_file = rank.segment.memory.file, SEND_FROM_FILE
             self.descriptor = rank.segment.memory.file.descriptor
 
@@ -80,7 +80,6 @@ class PutPlan(_calls.Put):
             flow.slot_layout is self._layout
             and flow.routes == self._routes
             and all(len(route.caller.routes) == 1 for route in self._routes)
-            and self.rank.far.connection.congestion is self._congestion
         )
 
     def renew(self) -> None:
@@ -115,6 +114,15 @@ class PutPlan(_calls.Put):
             piece, orders = layout.views(segment, slot)
             record = segment.memory.view(slot + layout.extent, layout.size - layout.extent)
             self.prepared[slot] = piece, record, [*orders, *(each.order for each in self._routes)]
+
+    def judge_link(self, size: int) -> None:
+        """Before each long piece, until the link to far has been found fast or congested."""
+        far = self.rank.far.connection
+        with signals.held:
+            if not far.allows_file(size):
+                self.least_in_file = m.ANY
+            if far.congestion is None or far.congestion.is_judged:
+                self.least_judged = m.ANY
 
     def account(self, began: float, time: int) -> None:
         with signals.held:

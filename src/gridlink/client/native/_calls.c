@@ -82,7 +82,7 @@ static PyTypeObject WireType = {
 static PyTypeObject PutType = {
     TYPE("Put", F(rank), F(names), F(write), F(program), F(form), F(rows), F(lanes), F(spares), F(prepared), F(file), F(put),
          F(stored), F(doorbell), F(sizes), F(time), F(period), F(until), F(held_from), F(credit_word), F(extent),
-         F(descriptor), F(least_in_file), F(unreturned), F(slot), F(record_size), F(patience), F(began), F(is_used),
+         F(descriptor), F(least_in_file), F(least_judged), F(unreturned), F(slot), F(record_size), F(patience), F(began), F(is_used),
          F(is_cut_off)),
     .tp_as_mapping = &(PyMappingMethods){.mp_subscript = (binaryfunc)native_put},
 };

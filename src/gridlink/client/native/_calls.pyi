@@ -86,6 +86,8 @@ class Put:
     file: object
     descriptor: int
     least_in_file: int
+    least_judged: int
+    """Before it sends a piece of this size, it calls `judge_link`."""
     put: _Template
     stored: _Template
     doorbell: _Template

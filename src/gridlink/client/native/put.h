@@ -11,7 +11,7 @@ typedef struct {
     Rank *rank;
     PyObject *names, *write, *program, *form, *rows, *lanes, *spares, *prepared, *file;
     PyObject *put, *stored, *doorbell, *sizes;
-    Number time, period, until, held_from, credit_word, extent, descriptor, least_in_file;
+    Number time, period, until, held_from, credit_word, extent, descriptor, least_in_file, least_judged;
     Number unreturned, slot, record_size;
     double patience, began;
     char is_used, is_cut_off;
@@ -174,6 +174,8 @@ static bool make_put(Put *put, PyObject *time, PyObject *fields) {
     /* 3. Send it to far, and make the packets while that answers. */
     const size_t size = PyLong_AsSize_t(PyTuple_GET_ITEM(written, 0));
     const char *digest = PyBytes_AS_STRING(PyTuple_GET_ITEM(written, 1));
+    if ((Number)size >= put->least_judged && !(succeeded(CALL_METHOD(put, judge_link, PyTuple_GET_ITEM(written, 0))) && rank->is_granted))
+        return false;
     OWNED *piece = queue_piece(put, slot, size, digest);
     if (!piece) return false;
     const double deadline = now(rank) + put->patience;

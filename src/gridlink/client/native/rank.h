@@ -33,7 +33,7 @@ typedef struct {
 } Rank;
 
 #define NAMES(X) \
-    X(account) X(build) X(check) X(fields) X(fill) X(finish) X(flags) X(made) X(memory) X(next) X(now) \
+    X(account) X(build) X(check) X(fields) X(fill) X(finish) X(flags) X(judge_link) X(made) X(memory) X(next) X(now) \
     X(packets) X(prepare) X(run_handlers) X(take_buffer) X(time) X(window) \
     X(_fields) X(_fraction) X(_spares)
 #define DECLARE(name) PyObject *name;

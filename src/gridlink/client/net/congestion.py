@@ -8,8 +8,6 @@ send it again. See journal/separate-machines.md.
 import socket
 import struct
 
-from gridlink.wire.body import Body
-
 _TCP_INFO = struct.Struct("68xI76xI8xQ")
 """The smoothed round trip and the least, in microseconds, and the bytes delivered in a second."""
 _FAST, _TRIALS = 500e6, 4
@@ -26,15 +24,20 @@ class Congestion:
     def __init__(self, sock: socket.socket) -> None:
         self._sock, self._seen, self._fast, self._pieces = sock, False, False, 0
 
-    def adapt(self, piece: Body) -> "Congestion | None":
-        """Before a long piece is sent. None once there is no need to look again."""
-        if not self._seen and self._queues():
+    @property
+    def is_judged(self) -> bool:
+        return self._seen or self._fast
+
+    def allows_file(self, size: int) -> bool:
+        """Look at the link before a long piece is sent, and say whether that may go from its file.
+
+        On a congested link it does not. A tunnel copies a file's pages anyway, and more slowly.
+        """
+        if not self.is_judged and self._queues():
             self._seen = True
-            if len(piece.data) <= _MOST_WINDOWS * _WINDOW:  # Linux doubles what it is given.
+            if size <= _MOST_WINDOWS * _WINDOW:  # Linux doubles what it is given.
                 self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _WINDOW // 2)
-        if self._seen:
-            piece.source = None  # A tunnel copies a file's pages anyway, and more slowly.
-        return None if self._fast else self
+        return not self._seen
 
     def _queues(self) -> bool:
         """On a fast link, or on one host, a late answer means only that the broker is busy."""
