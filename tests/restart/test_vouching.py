@@ -28,6 +28,7 @@ from tests.support.stories import (
     table,
     values,
 )
+from tests.support.verdict import open_bug, outcome, promised
 
 
 def put_other_values(link, t, **options):
