@@ -79,3 +79,10 @@ archiver, which begins there, kept four files of the old history beside one of t
 
 A life that would begin past its checkpoint, after reads of an earlier generation, asks its sources for their losses. If one lies between the two, `next_time`
 gives the first read from `restart_time`, and a later first get raises. The next complete checkpoint ends that. Until then, a plain restart also goes back that far.
+
+That rule had only scripted tests at first. Its model, `protocol/reread.m`, then showed a hole in 260 states (`doubt_unreached`). A reader gets a step, and its
+machine dies before far hears of the note. The source then loses that step. The reader's own shard has forgotten nothing else, so it counted the read as not made,
+but let a life begin just after it, from a restart file of its own. The simulator showed the same wrong value. A read that far has confirmed now counts as reached.
+
+`python -m tests.simulator --resuming` has readers begin at `restart_time`, at `next_time` or after their last get. Without the rule, 5 of 80 seeds keep a lost step.
+With it, none of 300 does.

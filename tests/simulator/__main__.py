@@ -18,6 +18,7 @@ from tests.simulator import (
     leaving,
     months,
     nemesis,
+    resuming,
     sickness,
     together,
     tracing,
@@ -38,6 +39,7 @@ KINDS = {
     "between": "the ocean puts seldom, and is read between its puts",
     "chained": "as between, in jobs that may end between two puts",
     "unclean": "jobs end with one, two or all machines, and no model restarts to the same bits",
+    "resuming": "sources lose puts, and readers with checkpoints begin wherever they may",
     "leaving": "the models recover together, while a reader detaches and a guest reads",
     "launched": "the coordinator's policy restarts the ranks, through a launcher",
 }
@@ -70,6 +72,7 @@ def simulate(kinds, seed, trace=None):
     source = chains if "chained" in kinds else source
     source = leaving if "leaving" in kinds else source
     source = launching if "launched" in kinds else source
+    source = resuming if "resuming" in kinds else source
     source = unclean if "unclean" in kinds else source
     return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 
