@@ -84,9 +84,11 @@ A model without checkpoints whose step is a get and then a put repeats that get 
 after `next_time(output)`. The price falls on a rank that repeats a get, leaves out a saved put without asking, and then waits in MPI. Its peers wait, and the wait names it and the remedy.
 
 A later reader found a sixth. A rank caught `ReplayMismatch`, asked `next_time(output)`, as for its log, and closed. The question made the close
-look like the end of a finished replay, so it vouched for the put that had raised. That is open, as `vouching/02`. Letting only a put or a get vouch
+look like the end of a finished replay, so it vouched for the put that had raised. Letting only a put or a get vouch
 for it took one line, and was undone. A model whose last put differed then had no way to let the saved step stand, and its readers raised
-`PeerLost`, as the simulator's dense seed 0 showed. A fix needs another call by which a model says so.
+`PeerLost`, as the simulator's dense seed 0 showed. So there is now a call by which a model says so, `vouch()`, and a close after a mismatch vouches for nothing.
+A model that lacks the call stops its readers only where a frame would have mixed two lives. Vouching at the close if `next_time` had reached
+`run.end` would have spared that model, but left the wrong answer at a run's last step.
 
 ## An open bug: a rank that nobody reads
 

@@ -71,6 +71,9 @@ def main() -> None:
     add("--seed", type=int, default=0, help="of the pieces' sizes, the work and the stragglers")
     add("--in-job", action="store_true", help="as in a scheduler's job")
     add("--accept", action="store_true", help='lost_reads = "accept": no get waits for a disk')
+    add("--lagged", action="store_true", help="each get reads the put of the step before")
+    add("--no-wait", action="store_true", help="put(wait=False)")
+    add("--together", action="store_true", help='recover = "together", with no checkpoint due')
     options = parser.parse_args()
     if options.in_job:
         pretend_job()
@@ -79,6 +82,7 @@ def main() -> None:
     if sum(options.ranks) > (cores := len(os.sched_getaffinity(0))):
         parser.error(f"each rank needs a core, and there are {cores}: give fewer --ranks")
     job = Job(options.ranks, options.rows, options.steps, options.work_ms / 1e3, options.seed)
+    job.lag, job.waits, job.together = int(options.lagged), not options.no_wait, options.together
     with tempfile.TemporaryDirectory(prefix="gridlink-path-") as scratch:
         print(json.dumps(result := measure(job, options.brokers, Path(scratch), options.accept)))
     if result["wrong_values"]:

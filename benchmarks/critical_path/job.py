@@ -57,15 +57,19 @@ class Job:
         self.everyone = Barrier(sum(ranks))
         self.ended, self.worked, self.cpu = shared_zeros(3, steps, sum(ranks))
         self.checked, self.wrong = shared_zeros(2, sum(ranks))
+        self.lag, self.waits, self.together = 0, True, False
 
     def run_file(self, accept: bool = False) -> str:
-        lines = []
+        lines = ["[storage]", 'recover = "together"'] * self.together
         for name, count in self.ranks.items():
             lines += [f"[components.{name}]", f"ranks = {count}"]
             lines += ['lost_reads = "accept"'] * accept
+            lines += ['checkpoint_every = "30d"'] * self.together
             for each in OUTPUTS[name]:
                 lines += [f"outputs.{each} = {{ every = {STEP}, fields = {list(_scales(each))} }}"]
-            lines += [f'inputs.{each} = "{_PRODUCER[each]}.{each}"' for each in INPUTS[name]]
+            for each in INPUTS[name]:
+                source = f'from = "{_PRODUCER[each]}.{each}", lag = {STEP * self.lag}'
+                lines += [f"inputs.{each} = {{ {source} }}"]
         return "\n".join(lines)
 
 
@@ -105,12 +109,13 @@ class Rank:
             if number:
                 self._job.barriers[self._name].wait()
             if link and name in fields:
-                link.put(name, step * STEP, fields[name])
-            elif link:
+                link.put(name, step * STEP, fields[name], wait=self._job.waits)
+            elif link and step >= self._job.lag:
                 self._frames[name] = link.get(name, step * STEP)
                 list(self._frames[name].values())
 
     def _check(self, step: int) -> None:
+        step -= self._job.lag
         for name, frame in self._frames.items():
             answer = self._answers[name]
             self._job.wrong[self._place] += answer.wrong_values(frame, range(step, step + 1))
