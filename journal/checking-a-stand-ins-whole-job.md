@@ -60,7 +60,11 @@ always reaches past the region.
 Random chains of `--for` jobs were then compared with the files' values. They had stand-ins of 1, 2 and 4 ranks with and without checkpoints, crashes, rewinds, lags,
 means, and archivers with and without `fill`. All 18 gave the right reads and archives.
 
-## Left
+## A guest is remembered for good
 
-- A guest is forgotten after two edits, after one edit and a job without it, or once many others have come and gone. If it attaches again after the mask has widened, it gets the new mask as any new reader does.
-- A guest that filled once, and never comes back, still makes one job ask for `--remask`.
+At first a guest was forgotten after an edit and a job without it, or once eight others had left. If it came back after the mask had widened, its filled cells
+were missing, and nobody had been asked. Now the coordinator keeps, for each grid, the record of one departed guest whose values depend on the mask.
+An edit drops all guests' records, so it first notes such guests in `run.json`. A branch is a new run, and takes only what its parent's edits had noted.
+
+The price is that a guest that filled once, and never comes back, makes each later widening ask for `--remask`. Forgetting it after one accepted widening was
+rejected: the next widening changes other cells.

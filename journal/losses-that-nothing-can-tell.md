@@ -6,7 +6,6 @@ A known wrong answer may stay only if right and wrong use look the same. These t
 | --- | --- | --- |
 | A model catches `ReplayMismatch`, asks `next_time(output)` and closes. A frame may then mix two lives | Letting only a put or a get vouch for that step. The simulator's dense seed 0 then raised `PeerLost` in a right program | The manual tells a model to "exit, or go on at `next_time`". One that goes on at its last put makes the very same calls as one that logs the time and gives up. Either has been told that its values differ |
 | A recording by 0.6.0 or earlier keeps frames of an abandoned history, after a restore | None | The format notes only which frames its last job replaced. The files of both histories are the same |
-| A guest with `fill` stays away for two edits, and the stand-in's mask widens meanwhile | None. Remembering every guest for good would make one look by a notebook cost `--remask` at each later widening | Until it returns, such a guest equals one that has left for good. Its new cells are marked as missing, and no value is wrong |
 | A model whose ranks a shell starts one by one is killed and started again, while one rank had yet to join or had finished | [Naming each start](the-edge-of-a-restart.md#launches), which mends it under `srun` and Open MPI | With no name, the first rank of a new start makes the same calls as a slow rank whose peer has crashed, and that one's step must be read |
 
 A reader on a misread grid could be mended. It could read the steps that its producers had put before its first get. Shards already record

@@ -27,6 +27,7 @@ from gridlink.client.presence import claimant_of, fence_for
 from gridlink.client.sourceless import sourceless_ranks
 from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, couplings
+from gridlink.config.mask_readers import mask_readers
 from gridlink.config.spec import ComponentSpec, RunSpec
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools
@@ -34,7 +35,7 @@ from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
 from gridlink.launch import locks, stop_note
 from gridlink.launch.edits import earlier_states
-from gridlink.launch.edits.past_guests import guest_inputs, recent_guest_inputs
+from gridlink.launch.edits.past_guests import guest_inputs, guest_mask_readers
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.past import past_of
 from gridlink.launch.supervision import notice, staying
@@ -138,9 +139,16 @@ class RunHandle:
         """The inputs of that name of the last few guests, also before edits. With their grids."""
         return guest_inputs(self._folder, name)
 
-    def recent_guest_inputs(self, before_edit: bool) -> list[Coupling]:
-        """The inputs of the last few guests but viewers. Optionally, those before the last edit."""
-        return recent_guest_inputs(self._folder, before_edit)
+    def mask_reader(self, component: str, grid: str) -> str:
+        """An input whose values a wider mask of that grid would change, and how. Or "".
+
+        Past guests count, since a stop drops all guests, and some attach again in later jobs.
+        """
+        run, key = self.spec().components, f"{component}.{grid}"
+        for name, spec in run.items():
+            if reader := mask_readers(run, name, spec).get(key):
+                return reader
+        return guest_mask_readers(self._folder).get(key, "")
 
     def spec(self) -> RunSpec:
         """The resolved run file."""

@@ -194,6 +194,24 @@ def test_so_does_one_that_a_guest_of_an_earlier_job_has_filled(start_run, tmp_pa
         assert link.get("in", DAY, timeout=60)["x"][0].tolist() == pytest.approx([2] * 4)
 
 
+@pytest.mark.parametrize("meanwhile", ["edits", "other guests"])
+def test_a_guest_that_has_filled_is_not_forgotten(meanwhile, start_run, tmp_path):
+    run = start_run(run_file())
+    job_with_a_guest(run, tmp_path, fill="nearest")
+    for day in (1, 2) if meanwhile == "edits" else ():
+        up_anew(run)
+        job(run, tmp_path, (2, 2, 2), f"{day}d").result()
+        with run.join("model", grid=grid_of(4)) as link:
+            link.get("in", day * DAY, timeout=60)
+    run.down()
+    run.up()
+    for number in range(12) if meanwhile == "other guests" else ():
+        with attach(f"other{number}", {"in": {"from": "files.out"}}, grid=grid_of(4), run=run.dir):
+            pass
+    said = refusal(job(run, tmp_path, (2, 2, 2, 0), "3d"))
+    assert "the guest analyst.in fills" in said and "--remask" in said
+
+
 @pytest.mark.parametrize("is_viewer", [False, True])
 def test_a_viewer_or_a_plain_guest_holds_back_no_mask(is_viewer, start_run, tmp_path):
     run = start_run(run_file())

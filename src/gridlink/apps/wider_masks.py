@@ -46,33 +46,15 @@ def as_stored_or_wider(
 def refuse_changing_reads(handle: RunHandle, component: str, grid: str, found: str) -> None:
     """Raises ConfigError if a wider mask would change a reader's values where no source has one.
 
-    A masked cell is filled, or left out of a stencil. An unmasked one that has no value is missing.
     `found` says which values the mask hides. With `--remask`, the user has accepted the change.
     """
     if handle.may_remask(component):
         return
-    components = handle.spec().components
-    inputs = [each for name in components for each in inputs_of(components, name).values()]
-    # A stop drops all guests, and those that follow a chain of jobs attach again.
-    inputs += handle.recent_guest_inputs(before_edit=handle.carried_spec(component) is not None)
-    for whole in inputs:
-        for part in whole.each_part():
-            if (part.producer, part.output.grid) != (component, grid):
-                continue
-            read = part.input
-            has_fill = any(read.fill_of(name) != "none" for name in read.fields)
-            if has_fill or (isinstance(whole, MergedCoupling) and whole.merge.fill != "none"):
-                change = "fills masked cells, which would instead be missing"
-            elif not all(each.method.startswith("conservative") for each in read.fields.values()):
-                change = "interpolates around masked cells, which would instead count as missing"
-            else:
-                continue
-            who = whole.key if whole.consumer in components else f"the guest {whole.key}"
-            raise ConfigError(
-                f"{found} But {who} {change} in the records that have no value there. To "
-                "accept that, start the job with --remask. To go on without those values, give "
-                "the stand-in --keep-mask."
-            ) from None
+    if reader := handle.mask_reader(component, grid):
+        raise ConfigError(
+            f"{found} But {reader} in the records that have no value there. To accept that, start "
+            "the job with --remask. To go on without those values, give the stand-in --keep-mask."
+        ) from None
 
 
 def _obstacle(

@@ -78,6 +78,8 @@ class RunManifest(Struct, kw_only=True):
     unnoted: RunSpec | None = msgspec.field(default=None, name="left_by_0_4")
     """The run as it was left by a release that noted no gains or masks. Only a folder that is
     `apart` keeps it past the next start."""
+    mask_readers: dict[str, str] = {}
+    """The `MaskReaders` of the guests before the last edit, whose records are gone."""
 
 
 class BrokerInfo(Struct, frozen=True, kw_only=True):
@@ -309,6 +311,7 @@ class RunFolder:
             if apart and before.format == 3:
                 manifest = replace(manifest, format=3)
             manifest = replace(manifest, has_unchecked_grids=before.has_unchecked_grids)
+            manifest = replace(manifest, mask_readers=before.mask_readers)
         own = self._renew_seal(name)
         manifest = replace(manifest, identity=identity, seal=own, stamping=stamping)
         self.write_manifest(manifest)

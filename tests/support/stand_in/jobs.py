@@ -8,11 +8,11 @@ from tests.support.stand_in.forced import saved
 
 
 def job(run, tmp_path, missing, until, *options):
-    """`missing` is the number of missing cells in each of two records."""
-    values = np.multiply.outer([1.0, 2.0], np.ones((2, 4)))
+    """`missing` is the number of missing cells in each daily record."""
+    values = np.multiply.outer(1.0 + np.arange(len(missing)), np.ones((2, 4)))
     for record, count in zip(values, missing, strict=True):
         record[0, :count] = np.nan
-    paths = saved([dataset(values, days=[0, 1])], tmp_path)
+    paths = saved([dataset(values, days=range(len(missing)))], tmp_path)
     return run.start(gridlink_command("stand-in", "files", *paths, "--until", until, *options))
 
 

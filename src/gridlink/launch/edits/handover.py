@@ -24,6 +24,7 @@ from gridlink.launch.edits.draft import Edit, Joins
 from gridlink.launch.edits.first_strays import store_first_strays
 from gridlink.launch.edits.last_edit import mend_manifest
 from gridlink.launch.edits.next_start import check_start
+from gridlink.launch.edits.past_guests import guest_mask_readers
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.edits.upgrade.lone_seams import need_twins
 from gridlink.launch.ownership import require_own
@@ -110,7 +111,8 @@ def hand_over(folder: RunFolder, source: StoredRun, edit: Edit) -> None:
     folders.remove(draft.path)
     note_limits(folder, source.first_own_puts())
     try:
-        draft.write_manifest(replace(folder.manifest(), run=edit.write(draft)))
+        manifest = replace(folder.manifest(), mask_readers=guest_mask_readers(folder))
+        draft.write_manifest(replace(manifest, run=edit.write(draft)))
         if source.folder is folder:
             earlier_states.copy_records(source)
         draft.path.rename(folder.handover_dir)

@@ -6,7 +6,7 @@ from contextlib import suppress
 from gridlink.client import admin
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.coupling import Coupling, inputs_of
-from gridlink.config.cuts import own_program
+from gridlink.config.mask_readers import MaskReaders, mask_readers
 from gridlink.config.spec import EarlierState
 from gridlink.errors import GridlinkError
 from gridlink.launch import locks
@@ -27,19 +27,14 @@ def guest_inputs(folder: RunFolder, name: str) -> list[tuple[Coupling, set[str]]
     return found
 
 
-def recent_guest_inputs(folder: RunFolder, before_edit: bool) -> list[Coupling]:
-    """Those of the guests since the last edit, and with `before_edit`, since the one before.
-
-    Viewers are left out, since they keep no results.
-    """
-    earlier = (folder.manifest().run.earlier or ())[-1:] if before_edit else ()
-    return [
-        coupling
-        for view in _views(folder, earlier)
-        for guest in filter(view.is_guest, view.components)
-        if own_program(view.specs[guest]) != "view"
-        for coupling in inputs_of(view.specs, guest).values()
-    ]
+def guest_mask_readers(folder: RunFolder) -> MaskReaders:
+    """Those of all the guests that the run has had. Each edit moves them into the manifest."""
+    manifest = folder.manifest()
+    found = dict(manifest.mask_readers)
+    for view in _views(folder, manifest.run.earlier or ()):  # An earlier release's edit did not.
+        for guest in filter(view.is_guest, view.components):
+            found = mask_readers(view.spec.components, guest, view.specs[guest]) | found
+    return found
 
 
 def _views(folder: RunFolder, earlier: Iterable[EarlierState]) -> Iterator[ClusterMetadata]:
