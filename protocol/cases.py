@@ -135,6 +135,11 @@ CASES = [
     flaw("get", "poll_keeps_answer", ZOMBIE),
     flaw("get", "wordless_unlogged", REFUSED),
     flaw("get", "get_before_okay", REFUSED),
+    flaw("get", "expects_no_offer", "without its mark"),
+    flaw("get", "join_at_once", ZOMBIE),
+    flaw("get", "expects_no_advance", REFUSED),
+    flaw("get", "expects_no_cursor", "more than one read"),
+    flaw("get", "expects_for_good", "more than one read"),
     # Rule 9
     flaw("get", "release_by_word", RELEASED, "SYNCED=true"),
     flaw("get", "join_lacks_kept", "has let go"),

@@ -9,7 +9,8 @@ type Flaw: enum {
   trust_any_word, note_in_new_word, release_last_read, release_by_word,
   confirms_no_offer, returns_unnoted, withdraws_any_offer, join_forgets_offer,
   confirms_no_cursor, join_lacks_kept, seal_drops_calls, attach_drops_calls, grant_outlives_life,
-  passes_any_get, passes_next_time };
+  passes_any_get, passes_next_time, expects_no_offer, expects_no_advance, expects_no_cursor, expects_for_good,
+  join_at_once };
 
 const FLAW: none; READS: 3; LIVES: 2; FAILOVERS: 1; RETRIES: 1;
   SYNCED: false;   -- every cursor goes by the log
@@ -43,6 +44,7 @@ type
     has_segment: boolean;
     started: boolean;    -- it has chosen its first read
     has_read: boolean;
+    is_expected: boolean;   -- far has been told, with a put, that it may make its next read
     too_late: boolean;   -- the referee: its get began after a later life had joined
     next: Count;
     tells: Count;        -- the cursor that it has to send, or 0
@@ -150,6 +152,7 @@ end;
 
 procedure made_read(l: Life); begin alias r: rank[l] do
   r.next := r.next + 1; r.tells := r.next; r.has_read := true;
+  r.is_expected := r.is_expected & FLAW = expects_for_good;
   r.carrier := r.has_segment & !SYNCED ? SAVED : NONE; r.get := NOT_BEGUN; got := most(got, r.next);
   if l = started then returned := most(returned, r.next); stopped_at := r.next; end;
 end; end;
@@ -176,7 +179,7 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
   rule "the rank attaches" r.phase = DETACHED | (r.phase = ATTACHED & retries > 0) ==> begin
     if r.phase = ATTACHED then retries := retries - 1; end;
     disown_entries(l);
-    r.phase := ATTACHING; r.has_segment := false; r.carrier := NONE;
+    r.phase := ATTACHING; r.has_segment := false; r.carrier := NONE; r.is_expected := false;
     if !(r.get = CLEARED & FLAW = note_in_new_word) then r.get := NOT_BEGUN; end;
   end;
 
@@ -201,7 +204,12 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
       if !beside_near then r.get := NOT_BEGUN; end;
       if r.started then r.phase := ATTACHED;
       elsif l < far.attached then clear r;
-      else far.joined := l; r.phase := JOINING; order(JOIN, l, FLAW = join_lacks_kept ? 0 : far.cursor.kept);
+      else
+        -- Far waits until the time is up for any get that an earlier epoch has expected.
+        for o: Life do
+          if !words[o].at_near & FLAW != join_at_once then rank[o].is_expected := false; end;
+        end;
+        far.joined := l; r.phase := JOINING; order(JOIN, l, FLAW = join_lacks_kept ? 0 : far.cursor.kept);
       end;
     end;
   end;
@@ -226,6 +234,24 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
     if !SYNCED & l = started then asked := most(asked, r.next); end;
     if !SYNCED & r.next > served.kept & FLAW != confirms_no_cursor then ask(served, r.next); end;
     end_call(l);
+  end;
+
+  -- The put's answer shows that far has this. It need not hear of the read's note.
+  rule "a put tells far to expect the next read"
+    !SYNCED & r.has_read & r.get = NOT_BEGUN & r.next < READS & r.has_segment & r.carrier = SAVED
+    & r.phase = ATTACHED & (far.attached = l | granted = l)
+  ==> begin
+    r.is_expected := true; serve();
+    if FLAW != expects_no_cursor then pass(served, r.next, FLAW != expects_no_advance); end;
+    if FLAW != expects_no_offer then offer(served, r.next + 1, l); end;
+    end_call(l);
+  end;
+
+  -- It may not know that the shard has failed over.
+  rule "a get that far expects begins" r.is_expected & r.get = NOT_BEGUN & r.next < READS & r.has_segment
+  ==> begin
+    r.get := CLEARED; r.too_late := l < started;
+    if l = started then asked := most(asked, r.next); end;
   end;
 
   rule "a poll times out, and the next begins" r.get = CLEARED | r.get = RECORDED ==> begin

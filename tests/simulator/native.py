@@ -81,6 +81,10 @@ class NativeSystem:
             port.sleep(left)
         return False
 
+    def has_no_news(self, far, others):
+        """As `poll`, with no wait."""
+        return not (far.channel.begun or any(c.end.inbox for c in (far.channel, *others)))
+
     def is_connected(self, wire):
         """As `poll`, for a local connection's hang-up."""
         return bool(wire.channel.end.other.open)

@@ -80,7 +80,8 @@ def test_a_usual_step_logs_nothing_but_receipts(in_step):
     puts = 2 * RANKS * len(STEADY)
     assert [counts[kind] for kind in (m.Put, m.Stored)] == [puts] * 2
     assert counts[m.Committed] == counts[m.Bundle] == 2 * len(STEADY)  # The last rank rings.
-    assert counts[m.ConfirmLife] == puts and counts[m.LogEntry] == counts[m.Receipts]
+    assert counts[m.ExpectReads] == puts and counts[m.LogEntry] == counts[m.Receipts]
+    assert not counts[m.ConfirmLife] and not counts[m.Okay]
     assert counts[m.Receipts] <= 2 * 2 * len(STEADY)  # A tick may fall among a shard's gets.
     assert not any(counts[kind] for kind in (m.Get, m.ReadDone, m.RequestCredit, m.Timed))
 

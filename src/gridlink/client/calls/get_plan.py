@@ -2,6 +2,8 @@
 
 from functools import partial
 
+import msgspec
+
 from gridlink.client.calls.handover import Handover
 from gridlink.client.calls.turns import Turns
 from gridlink.client.direct import DirectSource
@@ -59,6 +61,7 @@ class GetPlan(_calls.Get):
         self.confirm = template(addressed(m.ConfirmLife(self._name, 0)), "time", "ticket")
         self.okay = template(m.Okay(0), "ticket")
         self.noted = template(addressed(m.Noted(self._name, 0)), "time")
+        self.label = msgspec.msgpack.encode(self._name)
         self.unchanged, self.forms = unchanged, dict(forms.fields)
         self.builds_in_place = flow.assembler.builds_in_place
         self._plan_rows()
@@ -103,19 +106,20 @@ class GetPlan(_calls.Get):
         is_ready = flow.is_usual and self.is_current() and not is_polled
         is_ready = is_ready and all(wire.channel.is_between_frames() for wire in self.wires)
         self.time = flow.cursor.next if is_ready and flow.cursor.next is not None else -1
+        self.expected = -1
 
     def take_in(self) -> None:
         flow, cursor = self._flow, self._flow.cursor
         if flow.awaited[0] != self.awaited:
             flow.awaited = self.awaited, self.began
         if self.time != cursor.next:
-            cursor.passed_natively(self.time)
+            cursor.passed_natively(self.time, self.is_untold)
             self._source.passed(self.time - self.every)
         if self.unreturned >= 0:
             handover = Handover()
             handover.begin(flow.cursors, self._turns.handovers)
             handover.time, handover.broken_off = self.unreturned, True
-        self.unreturned, self.is_used = -1, False
+        self.unreturned, self.is_used, self.is_untold = -1, False, False
 
     def take_buffer(self) -> FrameBuffer:
         with signals.held:

@@ -52,6 +52,8 @@ class Plans:
         """Until Python has served each flow again. The plans must have been revoked."""
         self.puts.clear()
         self.gets.clear()
+        if self._rank:  # Each of those refers to it.
+            self._rank.gets = ()
         self._rank = None
 
     def disown(self) -> None:
@@ -74,6 +76,7 @@ class Plans:
             put.renew()
         for get in self.gets.values():
             get.renew()
+        rank.gets = tuple(self.gets.values())
         # Packets wait in their sockets. So does what a known consumer says, until Python looks.
         unwatched = {rank.far.connection}, session.lanes, self._callers
         rank.others = session.poller.descriptors(*unwatched)

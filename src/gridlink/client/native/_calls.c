@@ -65,6 +65,7 @@ static PyTypeObject TimesType = {TYPE("Times", F(in_calls), F(waited), F(ended),
 
 #define Self Rank
 static PyTypeObject RankType = {TYPE("Rank", F(turns), F(times), F(near), F(far), F(words), F(others), F(homes), F(system),
+                                     F(gets), F(expect_reads), F(expected_for),
                                      F(ticket), F(commits), F(taken), F(freed), F(commits_word), F(freed_word),
                                      F(throttled_word), F(pinned_word), F(ring_from_word), F(awaited_word),
                                      F(commit_ring), F(freed_ring), F(slots),
@@ -94,7 +95,7 @@ static PyTypeObject GetType = {
          F(board_words), F(inbox), F(program), F(finish), F(conversion), F(pool), F(fingerprint), F(planes), F(frame_type),
          F(frame_state), F(fraction_of), F(time), F(every), F(note_word), F(receipt_word), F(alarm_word), F(lines),
          F(width), F(tag_in_line), F(window_first), F(window_last), F(unreturned), F(awaited), F(patience), F(began),
-         F(is_used), F(builds_in_place)),
+         F(is_used), F(builds_in_place), F(label), F(expected), F(is_untold)),
     .tp_as_mapping = &(PyMappingMethods){.mp_subscript = (binaryfunc)native_get},
 };
 #undef Self

@@ -56,6 +56,10 @@ class Rank:
     """A simulator's clock, sockets and signals."""
     words: _Array
     homes: dict[int, list[int]]
+    gets: tuple[Get, ...]
+    """The plans whose next reads a put may tell far to expect."""
+    expect_reads: _Template
+    expected_for: float
     ticket: int
     commits: int
     taken: int
@@ -117,6 +121,8 @@ class Get:
     confirm: _Template
     okay: _Template
     noted: _Template
+    label: bytes
+    """The input's name, as it is sent."""
     unchanged: object
     forms: dict[str, Any]
     builds_in_place: bool
@@ -151,6 +157,10 @@ class Get:
     awaited: int
     began: float
     """The last read that it has tried, and when."""
+    expected: int
+    """The last read that far was told to expect since the plans were granted, or -1."""
+    is_untold: bool
+    """Far expected the last read, and has not heard that it was made."""
     unreturned: int
     """The time of a read that is noted and has no receipt, or -1."""
     def __getitem__(self, call: tuple[Any, Any, Any, Any], /) -> Frame | None: ...

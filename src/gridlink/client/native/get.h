@@ -6,14 +6,14 @@ enum { PENDING = 1, READY = 2, STATE = 3 };
 typedef struct {
     PyObject_HEAD
     Rank *rank;
-    PyObject *confirm, *okay, *noted, *unchanged, *forms;
+    PyObject *confirm, *okay, *noted, *label, *unchanged, *forms;
     PyObject *lanes, *board, *bundles, *board_words; /* where the rows come: by lanes, or else on the board */
     Windows *inbox;
     PyObject *program, *finish, *conversion, *pool, *fingerprint, *planes, *frame_type, *frame_state, *fraction_of;
     Number time, every, note_word, receipt_word, alarm_word, lines, width, tag_in_line, window_first, window_last;
-    Number unreturned, awaited;
-    double patience, began;
-    char is_used, builds_in_place;
+    Number unreturned, awaited, expected, expected_by;
+    double patience, began, expected_until;
+    char is_used, builds_in_place, is_untold;
 } Get;
 
 /* One read in the making. */
@@ -24,6 +24,39 @@ typedef struct {
 } Read;
 
 static void end_read(Read *read) { Py_XDECREF(read->rows), Py_XDECREF(read->frame), Py_XDECREF(read->into), Py_XDECREF(read->arrays); }
+
+/* Whether far has answered a put that came after the news of this read, and the get has begun in time. */
+static bool is_expected(const Get *get) {
+    return get->expected == get->time && get->rank->answered >= get->expected_by && get->began < get->expected_until;
+}
+
+static char *add_array(char *at, size_t length) {
+    return length < 16 ? mempcpy(at, (char[]){0x90 + length}, 1) : mempcpy(at, (char[]){0xdc, length >> 8, length}, 3);
+}
+
+/* Queues an `ExpectReads` before a put, for each input whose next read is no later than `until`. The put's round trip
+ * then serves those gets too. The fields that vary are inputs, time and times. */
+static bool expect_reads(Rank *rank, Number until) {
+    Get *due[PyTuple_GET_SIZE(rank->gets) + 1];
+    size_t count = 0, room = sizeof(Header) + room_for(rank->expect_reads);
+    Number latest = 0;
+    for (Py_ssize_t k = 0; k < PyTuple_GET_SIZE(rank->gets); k++) {
+        Get *get = (Get *)PyTuple_GET_ITEM(rank->gets, k);
+        if (get->time < 0 || get->time > until || get->expected == get->time) continue;
+        due[count++] = get, room += PyBytes_GET_SIZE(get->label) + LONGEST_NUMBER, latest = Py_MAX(latest, get->time);
+    }
+    if (!count) return true;
+    char frame[room], *at = add_array(add_part(frame + sizeof(Header), rank->expect_reads, 0), count);
+    for (size_t k = 0; k < count; k++) at = mempcpy(at, PyBytes_AS_STRING(due[k]->label), PyBytes_GET_SIZE(due[k]->label));
+    at = add_array(add_number(at, latest), count);
+    for (size_t k = 0; k < count; k++) at = add_number(at, due[k]->time);
+    OWNED *head = head_of(frame, add_part(at, rank->expect_reads, 3), 0, NULL);
+    if (!head || !queue(rank->far, head, NULL)) return false;
+    const double ends = now(rank) + rank->expected_for;
+    for (Get **each = due, *get; each < due + count && (get = *each); each++)
+        get->expected = get->time, get->expected_by = rank->ticket + 1, get->expected_until = ends, get->is_untold = false;
+    return true;
+}
 
 static bool is_open(const Get *get) { return load_word(word_at(get->rank, get->note_word)) == get->time; }
 
@@ -218,8 +251,8 @@ static bool fetch(Get *get, Read *read, PyObject *out, PyObject *keep) {
     Rank *rank = get->rank;
     const double deadline = get->began + get->patience;
 
-    /* 3. Ask far to confirm the rank's life, and meanwhile wait for the rows. */
-    if (!say(rank, rank->far, get->confirm, (Number[]){get->time, ++rank->ticket})) return false;
+    /* 3. Ask far to confirm the rank's life, unless it expects this read. Meanwhile wait for the rows. */
+    if (!is_expected(get) && !say(rank, rank->far, get->confirm, (Number[]){get->time, ++rank->ticket})) return false;
     const bool have_come = get->board == Py_None ? await_packets(get, read, deadline) : await_bundles(get, read, deadline);
     rank->times->waited += Py_MAX(now(rank) - get->began, 0);
     if (!have_come) return false;
@@ -234,7 +267,7 @@ static bool fetch(Get *get, Read *read, PyObject *out, PyObject *keep) {
 
     /* 5. Wait for far's confirmation, and let the model's own code refuse the frame. */
     const double built = now(rank);
-    const bool is_confirmed = await_answer(rank, get->okay, deadline);
+    const bool is_confirmed = is_expected(get) ? has_no_news(rank) : await_answer(rank, get->okay, deadline);
     rank->times->waited += Py_MAX(now(rank) - built, 0);
     if (!is_confirmed) return false;
     if (!read->into && (out != Py_None || keep != get->unchanged)) {
@@ -251,9 +284,9 @@ static bool note(Get *get, Read *read, PyObject *deliver) {
     Rank *rank = get->rank;
     const Number time = get->time;
     if (!swap_word(word_at(rank, get->note_word), time, time + get->every)) return false;
-    get->unreturned = time, get->time += get->every;
+    get->is_untold = is_expected(get), get->unreturned = time, get->time += get->every;
     if (!use_packets(get, read) || !MAY_STOP(rank, reading, "Noted")) return false;
-    if (!say(rank, rank->far, get->noted, &time) && PyErr_Occurred()) return false;
+    if (!get->is_untold && !say(rank, rank->far, get->noted, &time) && PyErr_Occurred()) return false;
     if (!read->into) return true;
     if (!MAY_STOP(rank, building, "frame in place") || !(read->frame = build_frame(get, read)) || !MAY_STOP(rank, reading, "pin")) return false;
     if (load_word(word_at(rank, rank->pinned_word)) < 0) return false; /* Near has given this rank up, and spared nothing. */

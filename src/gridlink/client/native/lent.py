@@ -54,6 +54,9 @@ class Rank(_calls.Rank):
         self.session, self.segment = session, session.segment
         self.turns, self.times, self.system = turns, times, session.poller.simulator
         self.near, self.far = map(Wire, session.holders)
+        expect = session.addressed(m.ExpectReads([], 0, []))
+        self.expect_reads = template(expect, "inputs", "time", "times")
+        self.expected_for = m.EXPECTED_FOR
         self.words, self.homes = self.segment.word_array(), self.segment.allocator.homes
         self.commits_word, self.freed_word = layout.COMMITS, layout.FREED
         self.throttled_word, self.pinned_word = layout.THROTTLED, layout.PINNED

@@ -158,6 +158,8 @@ static bool send_packets(Rank *rank, PyObject *packets) {
     return !rank->needs_python;
 }
 
+static bool expect_reads(Rank *rank, Number until);
+
 /* True if the put has nothing left for Python to do. */
 static bool make_put(Put *put, PyObject *time, PyObject *fields) {
     Rank *rank = put->rank;
@@ -176,7 +178,7 @@ static bool make_put(Put *put, PyObject *time, PyObject *fields) {
     const char *digest = PyBytes_AS_STRING(PyTuple_GET_ITEM(written, 1));
     if ((Number)size >= put->least_judged && !(succeeded(CALL_METHOD(put, judge_link, PyTuple_GET_ITEM(written, 0))) && rank->is_granted))
         return false;
-    OWNED *piece = queue_piece(put, slot, size, digest);
+    OWNED *piece = expect_reads(rank, put->time + put->period) ? queue_piece(put, slot, size, digest) : NULL;
     if (!piece) return false;
     const double deadline = now(rank) + put->patience;
     OWNED *packets = send_piece(rank, deadline) ? pack(put, piece, size, digest) : NULL;

@@ -26,9 +26,10 @@ typedef struct {
     Times *times;
     Wire *near, *far;
     PyArrayObject *words;
-    PyObject *others, *homes, *system;
-    Number ticket, commits, taken, freed;
+    PyObject *others, *homes, *system, *gets, *expect_reads;
+    Number ticket, answered, commits, taken, freed;
     Number commits_word, freed_word, throttled_word, pinned_word, ring_from_word, awaited_word, commit_ring, freed_ring, slots;
+    double expected_for;
     char is_granted, needs_python;
 } Rank;
 

@@ -178,13 +178,31 @@ static Found look_for(Rank *rank, Wire *wire, PyObject *template, Number number,
 
 static void use_frame(Wire *wire) { wire->start += wire->head + wire->body; }
 
+static bool holds_nothing(Rank *rank, Wire *wire) {
+    if (!make_room(wire, 0, 1)) return false;
+    const ssize_t count = receive(rank, wire, PyArray_BYTES(wire->buffer) + wire->end, 1);
+    return wire->end += Py_MAX(count, 0), count < 0 && errno == EAGAIN;
+}
+
 /* Waits for the far holder's answer. It always looks at the other sockets too, which may have bad news. */
 static bool await_answer(Rank *rank, PyObject *template, double deadline) {
     Found found = NOT_YET;
     while (found == NOT_YET && await_wires(rank, &rank->far, 1, POLLIN, deadline))
         found = look_for(rank, rank->far, template, rank->ticket, false);
-    if (found == WHOLE) use_frame(rank->far);
+    if (found == WHOLE) use_frame(rank->far), rank->answered = rank->ticket;
     return found == WHOLE;
+}
+
+/* Whether nothing has come from either holder, or from elsewhere. A cipher may hold bytes that `poll` cannot see. */
+static bool has_no_news(Rank *rank) {
+    Wire *far = rank->far;
+    if (far->start != far->end) return false;
+    if (is_simulated(rank)) return gave_true(PyObject_CallMethod(rank->system, "has_no_news", "OO", far, rank->others));
+    const size_t others = PyTuple_GET_SIZE(rank->others);
+    struct pollfd sockets[others + 1];
+    for (size_t k = 0; k <= others; k++)
+        sockets[k] = (struct pollfd){k < others ? PyLong_AsLong(PyTuple_GET_ITEM(rank->others, k)) : far->descriptor, POLLIN};
+    return !poll(sockets, others + 1, 0) && (far->cipher == Py_None || !far->may_have_more || holds_nothing(rank, far));
 }
 
 static PyObject *take_unused(Wire *wire, PyObject *unused) {
