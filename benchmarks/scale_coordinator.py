@@ -6,6 +6,7 @@ clock is a model: it advances by the coordinator's own processor time, times `--
 """
 
 import argparse
+import gc
 import heapq
 import math
 import random
@@ -39,12 +40,15 @@ from gridlink.plan.registration import Tally, squeeze
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import BrokerInfo
+from gridlink.wire.job import Exit, JobTerms, Machine, Orders, Process, Report
 from gridlink.wire.records import ComponentRecord, Placement
 from gridlink.wire.report import Health, RankReport
 
 _COMMIT_SECONDS = 0.02
 _SUPERVISORS_SECONDS = 2.0
 """Over which the machines' supervisors speak, as a job starts or ends."""
+_REPORT_SECONDS = 6.0
+"""Between a supervisor's reports while all is well."""
 _LONGEST_REST = 300.0
 _HEALTH = Health(disk_free=1 << 40)
 
@@ -76,7 +80,7 @@ class World:
         return True
 
     def run(self, title: str, is_done: Callable[[], bool]) -> None:
-        began, self.totals = self._now, Counter()
+        began, longest, self.totals = self._now, 0.0, Counter()
         while not is_done():
             if self._now - began - self.totals["busy"] > _LONGEST_REST:
                 sys.exit(f"FAILED: the phase {title!r} does not end")
@@ -88,11 +92,13 @@ class World:
             busy += len(outbox) * self._options.send_us * 1e-6
             self._now += busy
             self.totals.update(busy=busy, sends=len(outbox))
+            longest = max(longest, busy)
             for broker, messages in outbox.items():
                 self.later(0, partial(broker.receive, messages), charged=False)
         busy, sends, size = (self.totals[name] for name in ("busy", "sends", "bytes"))
         print(
-            f"{title:14} {self._now - began:6.2f} s, busy for {busy:5.2f} s, "
+            f"{title:14} {self._now - began:6.2f} s, busy for {busy:5.2f} s and at most "
+            f"{longest:4.2f} at once, "
             f"{sends:7,} sends, {size / 1e6:6.1f} MB of records"
         )
 
@@ -112,7 +118,10 @@ class Broker:
         self._ready: set[tuple[str, int]] = set()
         self._components: dict[str, ComponentRecord] = {}
         self._has_reported, self._generation = False, 0
-        self.serves = self.marked = self.heard = False
+        self.serves = self.marked = False
+        self._numbers, self._exit, self._is_asking = count(1), None, False
+        self._orders: Orders | None = None
+        self._starts: dict[tuple[str, int | None], int] = {}
         self._unclaimed: set[int] = set()
         self.coordinator: Coordinator
 
@@ -135,22 +144,51 @@ class Broker:
     def start(self, coordinator: Coordinator) -> None:
         self.coordinator = coordinator
         self.tell(m.RegisterBroker(self.card, {}, _HEALTH, self._run))
-        self.announce_relaunch()
+        self._world.later(_SUPERVISORS_SECONDS * random.random(), self._report_often, False)
         self._beat()
 
-    def announce_relaunch(self) -> None:
-        self._announce(m.Relaunch(0, self._ranks, self.card.life, 1, ["ocean", "air"]))
+    def exit(self) -> None:
+        self._exit = Exit(status=0, is_ok=True)
+        self.supervise(_SUPERVISORS_SECONDS)
 
-    def announce_exits(self) -> None:
-        self._announce(m.Exited(0, self._ranks, self.card.life, 2))
+    def supervise(self, within: float = 0.0) -> None:
+        """As the launcher of a share, which has one report on its way at a time."""
+        if self._is_asking:
+            return
+        report = Report(
+            job=self.card.life,
+            terms=JobTerms(3, share=self.card.share),
+            homes=[((self._component, rank), [""]) for rank in self._lives],
+            machines=[Machine("")],
+            processes=[Process(*each, self._exit) for each in self._starts.items()],
+        )
+        known = (self._orders.version, self._orders.said_count) if self._orders else (0, 0)
+        self._is_asking = True
+        self.tell(m.Supervise(0, report, next(self._numbers), *known), within)
+
+    def _report_often(self) -> None:
+        self.supervise()
+        self._world.later(_REPORT_SECONDS, self._report_often, charged=False)
+
+    def _obey(self, orders: Orders) -> None:
+        self._orders, self._is_asking = orders, False
+        if orders.outcome:
+            sys.exit(f"FAILED: {self.name}'s job has ended: {orders.outcome}")
+        self._starts = {task.key: task.start for task in orders.tasks if task.state == "started"}
+        if not orders.is_settled or (self._exit and not orders.is_done):
+            self.supervise(0.2)
 
     @property
-    def _ranks(self) -> dict[str, list[int]]:
-        return {self._component: list(self._lives)}
+    def has_started(self) -> bool:
+        return bool(self._starts)
 
-    def _announce(self, word: m.Relaunch | m.Exited) -> None:
-        self.heard = False
-        self.tell(word, _SUPERVISORS_SECONDS)
+    @property
+    def has_restarted(self) -> bool:
+        return self._component == "air" or min(self._starts.values(), default=0) > 1
+
+    @property
+    def has_ended(self) -> bool:
+        return bool(self._orders and self._orders.is_done)
 
     def claim(self, within: float) -> None:
         self._unclaimed = set(self._lives)
@@ -179,8 +217,9 @@ class Broker:
                     )
                     self.tell(claim)
             elif isinstance(message, m.CollectWaits):
-                ranks = [RankReport(self._component, *each, 0) for each in self._lives.items()]
-                self.tell(m.WaitReport(message.round, _HEALTH, ranks, []), 0.1)
+                self.tell(m.WaitReport(message.round, _HEALTH, self._rank_reports(), []), 0.1)
+            elif isinstance(message, m.SuperviseReply):
+                self._obey(message.orders)
             elif isinstance(message, m.SyncPuts):
                 asked = message.shard, message.epoch, message.number
                 self.tell(m.PutsSynced(*asked, message.before, (message.epoch, 1)), 0.01)
@@ -192,8 +231,15 @@ class Broker:
                     self._update(*_digests[body.digest])
             elif isinstance(message, m.Failed):
                 sys.exit(f"FAILED: {self.name} was refused: {message}")
-            self.heard |= isinstance(message, m.Okay)
             self.marked |= isinstance(message, m.CommitCheckpointReply)
+
+    def _rank_reports(self) -> list[RankReport]:
+        ranks = [RankReport(self._component, *each, 0) for each in self._lives.items()]
+        for each in ranks if self.can_plan else ():
+            each.registered = each.joined = True
+            each.outputs, each.inputs, each.time = {"state": 2}, {"in": 2}, 1
+            each.away, each.closed, each.ended = 0.0, bool(self._exit), bool(self._exit)
+        return ranks
 
     def _beat(self) -> None:
         self.tell(m.Heartbeat(_HEALTH, waiting=not self.can_plan))
@@ -257,7 +303,9 @@ def job(options: argparse.Namespace, keys: dict[str, bytes], title: str) -> tupl
         }
         read = InputSpec(producer=partner, output="state", fields=fields, every=1)
         ranks = options.machines // 2 * options.ranks
-        return ComponentSpec(ranks=ranks, outputs=outputs, inputs={"in": read}, checkpoint_every=1)
+        return ComponentSpec(
+            ranks=ranks, outputs=outputs, inputs={"in": read}, checkpoint_every=1, command="model"
+        )
 
     spec = RunSpec(components={"ocean": model("air"), "air": model("ocean")})
     world = World(options, keys)
@@ -266,7 +314,7 @@ def job(options: argparse.Namespace, keys: dict[str, bytes], title: str) -> tupl
     coordinator = Coordinator(world, spec, brokers[0].card, records, terms={})
     for broker in brokers:
         world.later(random.random(), partial(broker.start, coordinator), charged=False)
-    world.run(f"{title} start", _all_of(brokers, "heard"))
+    world.run(f"{title} start", _all_of(brokers, "has_started"))
     for broker in brokers:
         broker.claim(3)
     world.run("its set-up", _all_of(brokers, "can_plan"))
@@ -296,6 +344,7 @@ def main() -> None:
     if options.machines < 2 or options.machines % 2:
         parser.error("--machines must be even, since each of two models takes half")
     random.seed(0)
+    gc.set_threshold(20_000)  # As in a broker.
     world, brokers = job(options, keys, "first")
     next_job, rested = dict(keys), world.now() + 15
     world.run("15 s of rest", lambda: world.now() > rested)
@@ -306,11 +355,14 @@ def main() -> None:
     world.run("its news", lambda: world.now() > told)
     brokers[0].tell(m.Restart(0, "ocean", 0, brokers[0].name, brokers[0].name))
     for broker in brokers[::2]:
+        broker.supervise(0.1)
+    world.run("restart", _all_of(brokers, "has_restarted"))
+    for broker in brokers[::2]:
         broker.claim(1)
-    world.run("restart", _all_of(brokers, "claimed"))
+    world.run("its claims", _all_of(brokers, "claimed"))
     for broker in brokers:
-        broker.announce_exits()
-    world.run("end", _all_of(brokers, "heard"))
+        broker.exit()
+    world.run("end", _all_of(brokers, "has_ended"))
     told = world.now() + 2
     world.run("its news", lambda: world.now() > told)
     job(options, next_job, "resumed")

@@ -48,6 +48,7 @@ class Outcomes:
         self, view: ClusterMetadata, registry: RankRegistry, collector: WaitCollector
     ) -> None:
         self._view, self._registry, self._collector = view, registry, collector
+        self._limits: tuple[Status, _Times, _Times] | None = None
 
     def review(self) -> None:
         """A process that lives on has meant its close, unless a sibling's crash is the cause."""
@@ -55,18 +56,16 @@ class Outcomes:
             self._collector.inquire(partial(self._confirm_closes, component, ranks))
 
     def _confirm_closes(self, component: str, ranks: dict[int, int], status: Status) -> None:
-        own = (r for r in status.ranks if r.component == component and self._is_present(r))
+        own = filter(self._is_present, status.ranks_of(component))
         run = self._view.run
         if not (run.stopping or run.waking or any(r.state in ("lost", "absent") for r in own)):
             self._registry.confirm_closes(component, ranks)
 
     def verdict(self, request: Exits, status: Status) -> Verdict:
         view, verdict = self._view, Verdict()
-        named = {name: set(ranks) for name, ranks in request.ranks.items()}
         run = ending_at(view.spec, view.run.job.end if view.run.job else 0)
         wired = couplings(run.components).values()
-        ends = _first_unput(rank for rank in status.ranks if rank.ended)
-        saved = _first_unput(status.ranks)
+        ends, saved = self._first_unputs(status)
 
         def unread(rank: RankStatus, limits: _Times = ends) -> dict[str, int]:
             """By input, its next read, if that is due in this job and its puts are before these."""
@@ -133,9 +132,10 @@ class Outcomes:
             is_unsaved = lacks_checkpoint(rank) and bool(spec.outputs or not has_detached(rank))
             return bool(puts_on or is_unsaved or unread(rank, ends if run.end else saved))
 
-        for rank in () if view.run.stopping else status.ranks:
+        named = (rank for each in request.ranks.items() for rank in status.ranks_of(*each))
+        for rank in () if view.run.stopping else named:
             name = rank.component
-            if rank.rank not in named.get(name, ()) or self._registry.has_left(name, rank.rank):
+            if self._registry.has_left(name, rank.rank):
                 continue
             if why := why_missing(rank) if self._is_present(rank) else UNJOINED * must_join(rank):
                 verdict.missing.setdefault(name, {})[rank.rank] = why
@@ -143,6 +143,13 @@ class Outcomes:
             if takes_part and (unread(rank) or lacks_checkpoint(rank)):
                 verdict.reading.add(name)
         return verdict
+
+    def _first_unputs(self, status: Status) -> tuple[_Times, _Times]:
+        """Among the ranks that have ended, and among all. Each share's launcher needs the same."""
+        if not (self._limits and self._limits[0] is status):
+            ended = (rank for rank in status.ranks if rank.ended)
+            self._limits = status, _first_unput(ended), _first_unput(status.ranks)
+        return self._limits[1:]
 
     def _is_present(self, rank: RankStatus) -> bool:
         """Whether its task's present start has joined. One that finds its work done need not."""

@@ -1,5 +1,6 @@
 """Runs the policy: gathers its facts, commits its record, and only then gives a launcher orders."""
 
+from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -22,6 +23,7 @@ from gridlink.cluster.policy.exits import LEAST_PATIENCE
 from gridlink.cluster.policy.facts import Facts, Rank, Survey
 from gridlink.cluster.policy.turn import Act, Replace
 from gridlink.cluster.rank_registry import RankRegistry, refusal
+from gridlink.cluster.resuming import resumed
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
 from gridlink.wire.job import (
@@ -34,12 +36,14 @@ from gridlink.wire.job import (
     TaskKey,
     TaskRecord,
 )
-from gridlink.wire.records import REWINDS, STOPPED
+from gridlink.wire.records import REWINDS, STOPPED, RunRecord
 from gridlink.wire.status import Status
 
 _KEY = "job"
 _STALL_TICKS = 10
 """A commit that takes longer stops the policy's clock."""
+_TURNS_A_TICK = 64
+"""One survey may answer thousands of launchers, and the coordinator must not fall silent for it."""
 
 Send = Callable[[m.Reply], None]
 
@@ -77,6 +81,11 @@ class JobSupervision:
         """When the batch that is being committed left, and the ticks that it has taken."""
         self._hangs, self._machines = Hangs(view, registry), machines
         self._pace = Pace(view)
+        self._resumed: tuple[int, dict[str, int]] = 0, {}
+        """With its generation."""
+        self._surveyed: deque[Callable[[], None]] = deque()
+        """The turns whose survey has come, and that wait for a later tick."""
+        self._turns_left = _TURNS_A_TICK
         collector.mind_roots = self._mind_roots
 
     def tick(self) -> None:
@@ -85,6 +94,13 @@ class JobSupervision:
         self._commit = self._records.busy_since, ticks + 1 if is_same else 0
         if self._commit[1] < _STALL_TICKS and not self._view.run.waking:
             self._now += TICK
+        self._turns_left = _TURNS_A_TICK
+        self._take_surveyed_turns()
+
+    def _take_surveyed_turns(self) -> None:
+        while self._surveyed and self._turns_left:
+            self._turns_left -= 1
+            self._surveyed.popleft()()
 
     def begins_job(self, request: m.Supervise) -> bool:
         """Records that lack what the launcher has been told are as good as none."""
@@ -106,6 +122,12 @@ class JobSupervision:
         stops, self._surveyed_at = record.stops, self._now
 
         def surveyed(status: Status) -> None:
+            self._surveyed.append(partial(take_turn, status, self._view.run))
+            self._take_surveyed_turns()
+
+        def take_turn(status: Status, run: RunRecord) -> None:
+            if (run.generation, run.history) != (self._view.run.generation, self._view.run.history):
+                return self._collector.inquire(surveyed)
             missing, hung = self._registry.missing(), self._hangs.found
             judge = partial(self._outcomes.verdict, status=status)
             self._take_turn(request, send, Survey(status, stops, missing, hung, judge))
@@ -195,7 +217,8 @@ class JobSupervision:
             reported_at={key: known.get(key) for key in exits},
             survey=survey,
             spared=self._registry.spared,
-            is_replayable=self._generations.is_replayable(),
+            is_replayable=self._generations.is_replayable,
+            resumed=self._find_resumed,
             losses=self._machines.look(report, launcher.record, survey, self._now),
             stragglers={
                 key: each
@@ -210,6 +233,12 @@ class JobSupervision:
             time_left=report.time_left,
             next_cut_needs=self._pace.next_cut_needs(self._now) if report.time_left else 0.0,
         )
+
+    def _find_resumed(self) -> dict[str, int]:
+        """It looks at every shard, and each share asks."""
+        if self._resumed[0] != self._view.run.generation or not self._resumed[1]:
+            self._resumed = self._view.run.generation, resumed(self._view)
+        return self._resumed[1]
 
     def _carry_out(self, act: Act) -> m.Reply | None:
         if isinstance(act, m.RollBack):

@@ -1,5 +1,7 @@
 """What the coordinator tells about a run. `gridlink status --json` prints a `Status`."""
 
+from collections.abc import Iterable
+from functools import cached_property
 from typing import Literal
 
 from msgspec import Struct
@@ -129,7 +131,7 @@ class Cause(Struct, kw_only=True):
     """How many ranks of each component it holds up."""
 
 
-class Status(Struct, kw_only=True):
+class Status(Struct, kw_only=True, dict=True):
     run: str
     generation: int = 0
     rewinds: tuple[int, ...] = ()
@@ -142,3 +144,18 @@ class Status(Struct, kw_only=True):
     inputs: list[InputStatus] = []
     brokers: list[BrokerStatus] = []
     ranks: list[RankStatus] = []
+
+    def ranks_of(self, component: str, numbers: Iterable[int] | None = None) -> list[RankStatus]:
+        """All of its ranks, or those with these numbers, in order.
+
+        The first call indexes `ranks`, since every machine's launcher may ask about its own.
+        """
+        own = self._by_component.get(component, {})
+        return [own[n] for n in (own if numbers is None else sorted({*numbers})) if n in own]
+
+    @cached_property
+    def _by_component(self) -> dict[str, dict[int, RankStatus]]:
+        found: dict[str, dict[int, RankStatus]] = {}
+        for each in self.ranks:
+            found.setdefault(each.component, {})[each.rank] = each
+        return found

@@ -29,7 +29,7 @@ def diagnose(
     """
     (component, own), ranks, checkpoint, place = task, [], 0, ""
     if status:
-        ranks = [r for r in status.ranks if r.component == component and own in (None, r.rank)]
+        ranks = status.ranks_of(component, None if own is None else [own])
         checkpoint = next(c.restart_time for c in status.components if c.name == component)
     first = _first_to_fail(ranks)
     if status:

@@ -91,8 +91,10 @@ class Facts:
     """There is one whenever a task has exited, is in trouble, or is to start again."""
     spared: Callable[[m.Relaunch], dict[str, set[int]]]
     """The ranks that such a request would leave alone, since they have left the run."""
-    is_replayable: bool
-    """Some steps are lost, and a `RollBack` would have them put again."""
+    is_replayable: Callable[[], bool]
+    """Whether some steps are lost, and a `RollBack` would have them put again."""
+    resumed: Callable[[], dict[str, int]]
+    """Where each output goes on after an unclean end, once every shard is back."""
     losses: Losses
     stragglers: Mapping[Rank, Straggler]
     slow_shares: Collection[str]

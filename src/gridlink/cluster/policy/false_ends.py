@@ -24,7 +24,7 @@ class FalseEnds:
 
     def misled(self, status: Status, producer: str, ranks: Collection[int]) -> list[Coupling]:
         """By these ranks, which are to restart."""
-        own = [rank for rank in _ranks_of(producer, status) if rank.rank in ranks]
+        own = _ranks_of(producer, status, ranks)
         found = list(self._misled(status, producer, own))
         self.seen.update((producer, rank.rank, rank.life) for rank in own)
         if not self._specs[producer].checkpoint_every:  # Not every restart of it is recorded.
@@ -63,5 +63,7 @@ class FalseEnds:
                     yield coupling
 
 
-def _ranks_of(component: str, status: Status) -> list[RankStatus]:
-    return [rank for rank in status.ranks if rank.component == component and rank.state != "absent"]
+def _ranks_of(
+    component: str, status: Status, numbers: Collection[int] | None = None
+) -> list[RankStatus]:
+    return [rank for rank in status.ranks_of(component, numbers) if rank.state != "absent"]

@@ -33,7 +33,7 @@ def mind_machines(turn: Turn) -> None:
     for broker in losses.absent:
         _mind_broker(turn, broker)
     pending = [] if record.is_starting_over else turn.tasks_in("pending")
-    if pending and turn.facts.is_replayable:
+    if pending and turn.facts.is_replayable():
         turn.restart(pending[0])  # Only the heirs' disks have shown that steps are lost.
     for task in turn.tasks_in("pending"):  # Another machine's loss may have stopped it.
         task.is_doomed |= not losses.missing.keys().isdisjoint(task.machines)

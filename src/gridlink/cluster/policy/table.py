@@ -6,7 +6,7 @@ from itertools import groupby
 from gridlink.cluster.policy import exits, failures, machines, stragglers
 from gridlink.cluster.policy.facts import Facts
 from gridlink.cluster.policy.turn import Act, Turn
-from gridlink.cluster.resuming import resumed, say_resumed
+from gridlink.cluster.resuming import say_resumed
 from gridlink.cluster.rewinding import time_text
 from gridlink.wire.job import FAILED, NEXT_JOB, ComponentTries, JobRecord, Report, TaskRecord
 from gridlink.wire.records import POWER_CUT
@@ -89,7 +89,7 @@ def follow_restarts(turn: Turn) -> None:
 def tell_where_outputs_resume(turn: Turn) -> None:
     """Once after each unclean end, when every shard is back."""
     view = turn.facts.view
-    if turn.record.resumed_in < view.run.generation and (times := resumed(view)):
+    if turn.record.resumed_in < view.run.generation and (times := turn.facts.resumed()):
         turn.record.resumed_in = view.run.generation
         turn.say(say_resumed(times))
 

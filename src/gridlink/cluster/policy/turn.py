@@ -127,7 +127,7 @@ class Turn:
         """Take the whole run back with a restart, if it must go."""
         if needs_rewind:
             self.rewind()
-        elif self.facts.is_replayable and not self.record.is_starting_over:
+        elif self.facts.is_replayable() and not self.record.is_starting_over:
             self.say(
                 "Both copies of some steps are lost. Every component starts again from its "
                 "checkpoint."
