@@ -14,6 +14,8 @@
 gridlink_status gridlink_rectilinear_from(gridlink_grid **grid, const gridlink_array *lon_edges,
                                           const gridlink_array *lat_edges,
                                           const gridlink_grid_options *options, int truth);
+gridlink_status gridlink_points_from(gridlink_grid **grid, const gridlink_array *lon,
+                                     const gridlink_array *lat, int truth);
 /* `corner_dim` is the Fortran dimension along which the corners lie, or 0 if it is to be found. */
 gridlink_status gridlink_polygons_from(gridlink_grid **grid, const gridlink_array *lon_corners,
                                        const gridlink_array *lat_corners,

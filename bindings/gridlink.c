@@ -152,6 +152,15 @@ gridlink_status gridlink_rectilinear(gridlink_grid **grid, gridlink_array lon_ed
     return gridlink_rectilinear_with(grid, lon_edges, lat_edges, &options);
 }
 
+gridlink_status gridlink_points_from(gridlink_grid **grid, const gridlink_array *lon,
+                                     const gridlink_array *lat, int truth) {
+    return gridlink_call(take_grid, grid, "points", "(O&O&i)", array_of, lon, array_of, lat, truth);
+}
+
+gridlink_status gridlink_points(gridlink_grid **grid, gridlink_array lon, gridlink_array lat) {
+    return gridlink_points_from(grid, &lon, &lat, FROM_C);
+}
+
 gridlink_status gridlink_polygons_from(gridlink_grid **grid, const gridlink_array *lon_corners,
                                        const gridlink_array *lat_corners,
                                        const gridlink_grid_options *options, int corner_dim,

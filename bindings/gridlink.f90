@@ -25,7 +25,7 @@ module gridlink
     private
     type(c_ptr) :: handle = c_null_ptr
   contains
-    procedure :: rectilinear, polygons, from_file, area, free
+    procedure :: rectilinear, polygons, points, from_file, area, free
     procedure :: size => grid_size, shape => grid_shape, mask => grid_mask
   end type
 
@@ -133,6 +133,15 @@ contains
     if (present(shape)) options%shape = described(shape)
     call settle(c_polygons(grid%handle, described(lon_corners), described(lat_corners), options, &
                            given(corner_dim, 0), truth), status)
+  end subroutine
+
+  !> Places such as stations, in degrees. They can only be read onto.
+  subroutine points(grid, lon, lat, status)
+    class(gridlink_grid), intent(inout) :: grid
+    type(*), intent(in), target :: lon(..), lat(..)
+    integer, intent(out), optional :: status
+    grid%handle = c_null_ptr
+    call settle(c_points(grid%handle, described(lon), described(lat), truth), status)
   end subroutine
 
   !> The options are written as in the run file: "variable = 'umask', angle = true".

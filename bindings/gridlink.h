@@ -87,6 +87,8 @@ GRIDLINK_CHECKED gridlink_polygons(gridlink_grid **grid, gridlink_array lon_corn
 GRIDLINK_CHECKED gridlink_own_polygons(gridlink_grid **grid, gridlink_array lon_corners,
                                        gridlink_array lat_corners, const gridlink_array *mask,
                                        gridlink_array cells, int64_t size);
+/* Places such as stations, which can only be read onto. */
+GRIDLINK_CHECKED gridlink_points(gridlink_grid **grid, gridlink_array lon, gridlink_array lat);
 GRIDLINK_CHECKED gridlink_grid_from_file(gridlink_grid **grid, const char *path);
 
 /* All else that can be said of a grid. Every member is optional, and is shaped like the cells. */

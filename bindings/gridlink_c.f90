@@ -73,6 +73,13 @@ module gridlink_c
       integer(c_int), value :: truth
     end function
 
+    integer(c_int) function c_points(grid, lon, lat, truth) bind(c, name="gridlink_points_from")
+      import :: c_int, c_ptr, c_array
+      type(c_ptr), intent(inout) :: grid
+      type(c_array), intent(in) :: lon, lat
+      integer(c_int), value :: truth
+    end function
+
     integer(c_int) function c_polygons(grid, lon, lat, options, corner_dim, truth) &
         bind(c, name="gridlink_polygons_from")
       import :: c_int, c_ptr, c_array, c_grid_options

@@ -3,8 +3,9 @@
 from functools import partial
 from typing import Any
 
+from gridlink.config.dated_messages import with_dates as with_dates
 from gridlink.config.spec import RunSpec
-from gridlink.config.times.calendars import date_at, time_at
+from gridlink.config.times.calendars import date_at, date_text, time_at
 
 DAY = 86400
 UNDATED_START = "1970-01-01 00:00:00"
@@ -33,6 +34,5 @@ def year_seconds(run: RunSpec) -> float:
 
 def time_label(run: RunSpec, t: int) -> str:
     """`2030-01-02 06:00`, or `day 1, 06:00` if the run has no start date."""
-    date = date_of(run, t)
-    clock = date.strftime("%H:%M:%S" if date.second else "%H:%M")
-    return f"{date.strftime('%Y-%m-%d')} {clock}" if run.start else f"day {t // DAY}, {clock}"
+    text = date_text(run.start or UNDATED_START, run.calendar, t)
+    return text if run.start else f"day {t // DAY}, {text.partition(' ')[2]}"

@@ -1,15 +1,19 @@
 """Public: the run file as data, and the arithmetic of its times."""
 
+from gridlink.config.attributes import OF_CONTENTS
 from gridlink.config.bearings import bearings_as_got
 from gridlink.config.coupling import Coupling, MergedCoupling, StackedCoupling, inputs_of
 from gridlink.config.cuts import PENDING, cut_period
+from gridlink.config.description import describe_levels
 from gridlink.config.directions import ON_EARTH, on_earth
 from gridlink.config.ensembles import NO_MONTHLY_STATISTICS
 from gridlink.config.levels import Axis, attributes, axis_of, dimension_names
 from gridlink.config.meaning import component_of
 from gridlink.config.members import MEMBER_ATTRIBUTES, member_of, own_component, written_name
+from gridlink.config.other_levels import why_not_archived
 from gridlink.config.quantities import duration_text
 from gridlink.config.spec import (
+    LAYER_SHARE,
     MAIN_GRID,
     SCALARS,
     ComponentSpec,
@@ -33,9 +37,11 @@ from gridlink.config.versions import version_at
 from gridlink.plan.pieces import field_shape
 
 __all__ = [
+    "LAYER_SHARE",
     "MAIN_GRID",
     "MEMBER_ATTRIBUTES",
     "NO_MONTHLY_STATISTICS",
+    "OF_CONTENTS",
     "ON_EARTH",
     "PENDING",
     "SCALARS",
@@ -58,6 +64,7 @@ __all__ = [
     "conversion",
     "count_due",
     "cut_period",
+    "describe_levels",
     "dimension_names",
     "divides",
     "due_times",
@@ -70,5 +77,6 @@ __all__ = [
     "on_earth",
     "own_component",
     "version_at",
+    "why_not_archived",
     "written_name",
 ]

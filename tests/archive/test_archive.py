@@ -25,11 +25,12 @@ from tests.support.archive.archiver import (
     tool,
     with_archiver,
 )
+from tests.support.archive.contents import held
 from tests.support.archive.ocean import DAY, OCEAN, PERIOD
 
 
 def contents(folder):
-    return {file.relative_to(folder): file.read_bytes() for file in folder.glob("**/*_2030*.nc")}
+    return {file.relative_to(folder): held(file) for file in folder.glob("**/*_2030*.nc")}
 
 
 @pytest.fixture

@@ -20,6 +20,7 @@ from gridlink.apps.consumer import Consumer
 from tests.harness import results
 from tests.support.archive import ocean
 from tests.support.archive.archiver import dataset, start_archiver, with_archiver
+from tests.support.archive.contents import anonymous
 from tests.support.archive.formats import opened
 from tests.support.archive.histories import DAILY, SEA, daily_job, rewind
 from tests.support.archive.jobs import FROM_FEBRUARY, job
@@ -58,6 +59,7 @@ def test_each_format_has_the_same_dataset_and_a_store_outlives_kills(start_run):
     results([start_archiver(run, *options), *others])
     for folder in ("archive", "archive/monthly"):
         for found in (dataset(small.dir / folder), opened(run.dir / folder / "sea.zarr")):
+            found.attrs = anonymous(found.attrs)
             xarray.testing.assert_identical(found, dataset(plain.dir / folder))
 
 

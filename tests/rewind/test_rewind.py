@@ -6,7 +6,8 @@ import pytest
 
 import gridlink
 from tests.harness import Run, cli
-from tests.support.experiment import DAY, HOUR, files, run_file
+from tests.support.archive.contents import contents
+from tests.support.experiment import DAY, HOUR, run_file
 from tests.support.rewind.jobs import CHECKPOINTS, advance, job, rewind
 from tests.support.stories import INDEX, NORTH, SOUTH, check, model, pair, put, read, values
 
@@ -17,7 +18,7 @@ DAYS = 34
 def unbroken(tmp_path_factory):
     run = Run(tmp_path_factory.mktemp("unbroken"), run_file(DAYS))
     job(run)
-    found = files(run.dir)
+    found = contents(run.dir)
     assert len(found) == DAYS and "monthly/sea_2030-02.nc" in found
     return found
 
@@ -35,11 +36,13 @@ def test_after_a_blow_up_a_rewind_and_a_fix_the_archive_is_that_of_an_unbroken_r
 ):
     run = blown_up(tmp_path)
     refusal = rewind(run, "--to", "6d", status=1)
-    assert "t=0, t=691200 (8d), t=864000 (10d)" in refusal
+    cuts = "t=0 (2030-01-29 00:00), t=691200 (2030-02-06 00:00), t=864000 (2030-02-08 00:00)"
+    assert cuts in refusal
     said = rewind(run, "--to", "2030-02-06")
-    assert "Rewound to t=691200 (8d)" in said and 'archiver gets "sea" again from t=691200' in said
+    assert "Rewound to t=691200 (2030-02-06 00:00)" in said
+    assert 'archiver gets "sea" again from t=691200' in said
     job(run)
-    assert files(run.dir) == unbroken
+    assert contents(run.dir) == unbroken
     assert (run.dir / "archive/rewound/sea_2030-02-06.nc").exists()
 
 
@@ -51,7 +54,7 @@ def test_a_cut_outlives_a_change_of_ranks_before_and_after_the_rewind(tmp_path, 
     rewind(run, "--to", "8d")
     run.file.write_text(run_file(DAYS, ranks=1, archiver=3))
     job(run)
-    assert files(run.dir) == unbroken
+    assert contents(run.dir) == unbroken
 
 
 def digests(folder):
@@ -67,7 +70,7 @@ def test_a_branch_goes_on_from_the_cut_and_leaves_its_parent_unchanged(tmp_path,
     assert digests(run.dir) == before
     assert (child / "token").read_text() != run.folder.token()
     later = {name: content for name, content in unbroken.items() if name >= "sea_2030-02-05"}
-    assert files(child) == later
+    assert contents(child) == later
     again = cli("branch", child, "--dir", run.dir)
     assert again.returncode == 1 and "exists already" in again.stderr
 

@@ -46,7 +46,9 @@ def test_machines_that_share_no_folder_rewind_together(start_run):
     machines = [start_machine(run, seeds, index, f"{index}/3") for index in range(3)]
     kill_a_rank_at(run, machines, "air", t)
     assert [machine.wait() for machine in machines] == [0] * 3, [m.output for m in machines]
-    assert all("to t=518400 (6d). Every component starts again" in m.output for m in machines)
+    assert all(
+        "to t=518400 (2030-02-04 00:00). Every component starts again" in m.output for m in machines
+    )
     require_one_version(run, 9, run.path)
 
 

@@ -102,7 +102,7 @@ def test_so_it_does_when_inexact_models_go_back_by_themselves(tmp_path):
     rewinding.job(edit(run, with_y(8, air="3d")))
     (tmp_path / "round-off").touch()
     said = rewinding.job(edit(run, with_y(11, **INEXACT))).stderr
-    assert "at a cut. Rewound to t=518400 (6d)" in said
+    assert "at a cut. Rewound to t=518400 (2030-02-04 00:00)" in said
     days = sorted(variables(run.dir).items())
     assert ["".join(fields) for _, fields in days] == ["x"] * 6 + ["xy"] * 4
     require_one_version(run, 11, run.dir)

@@ -1,8 +1,9 @@
 """Rewinding, branching and editing between the jobs of a real Slurm, from its login node."""
 
 from tests.harness import Run, wait_until
+from tests.support.archive.contents import contents
 from tests.support.edits.editing import variables
-from tests.support.experiment import DAY, HOUR, STEP, files, run_file
+from tests.support.experiment import DAY, HOUR, STEP, run_file
 from tests.support.rewind.inexact import INEXACT, require_one_version
 from tests.support.rewind.jobs import job
 from tests.support.slurm.cluster import submit  # noqa: F401
@@ -28,8 +29,11 @@ def test_a_blow_up_is_rewound_and_a_branch_of_it_goes_on_with_an_edit(start_run,
     """
     said = submit(run, "--restarts 0", steer=steer).result()
     assert "the model blew up" in (run.path / "slurm-1.out").read_text()
-    assert "Rewound to t=345600 (4d)" in said and "new fields from the read at t=432000" in said
-    assert files(run.dir) == files(unbroken.dir)
+    assert (
+        "Rewound to t=345600 (2030-02-02 00:00)" in said
+        and "new fields from the read at t=432000" in said
+    )
+    assert contents(run.dir) == contents(unbroken.dir)
     wanted, days = variables(unbroken.dir), sorted(variables(run.path / "child").items())
     assert ["".join(fields) for _, fields in days] == ["x", "xy", "xy", "xy"]
     assert all(fields["x"].tobytes() == wanted[name]["x"].tobytes() for name, fields in days)
@@ -51,10 +55,12 @@ def test_inexact_models_rewind_by_themselves_when_a_node_is_lost(start_run, subm
     def said():
         return "".join(file.read_text() for file in run.path.glob("slurm-*.out"))
 
-    wait_until(lambda: "Rewound to t=518400 (6d)" in said() or not cluster.alive)
+    wait_until(lambda: "Rewound to t=518400 (2030-02-04 00:00)" in said() or not cluster.alive)
     (run.path / f"hold-ocean-{t}").unlink()
     cluster.result()
-    assert "Rewound to t=518400 (6d)" in said() and "All components finished" in said()
+    assert (
+        "Rewound to t=518400 (2030-02-04 00:00)" in said() and "All components finished" in said()
+    )
     require_one_version(run, 9, run.dir)
 
 
@@ -68,6 +74,6 @@ def test_a_job_that_was_killed_outright_is_rewound_and_goes_on_without_one_node(
         scontrol update nodename=node2 state=down reason=test
         gridlink rewind --dir run --to 2d && sbatch chain.sbatch run.toml run
     """
-    assert "Rewound to t=172800 (2d)" in submit(run, steer=steer).result()
+    assert "Rewound to t=172800 (2030-01-31 00:00)" in submit(run, steer=steer).result()
     assert "All components finished" in (run.path / "slurm-2.out").read_text()
     require_one_version(run, 9, run.dir)

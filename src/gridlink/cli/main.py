@@ -11,8 +11,10 @@ from typing import Annotated
 
 import typer
 
+from gridlink.cli.dating import dated
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.errors import GridlinkError
+from gridlink.util.logs import reword_log
 from gridlink.util.outlet import Outlet
 
 COMMANDS = {
@@ -86,10 +88,11 @@ def main() -> None:
 
 def _obey(wanted: str) -> None:
     logging.basicConfig(format="gridlink: %(message)s")
+    reword_log(dated)
     logging.getLogger("gridlink.launch").setLevel(logging.INFO)
     try:
         build(wanted)(prog_name="gridlink")
     except GridlinkError as error:
-        sys.exit(f"{type(error).__name__}: {error}")
+        sys.exit(dated(f"{type(error).__name__}: {error}"))
     except (OSError, StoreUnavailable) as error:
         sys.exit(f"gridlink: {error}")

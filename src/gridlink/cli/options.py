@@ -5,12 +5,16 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from gridlink.cli.dating import speak_of
+
 if TYPE_CHECKING:
     from gridlink.config.spec import RunSpec
     from gridlink.config.times.periods import Interval
 
 RunFile = Annotated[Path, typer.Argument(metavar="RUN.toml", help="The run file.")]
-Folder = Annotated[Path, typer.Option("--dir", envvar="GRIDLINK_RUN", help="The run's folder.")]
+Folder = Annotated[
+    Path, typer.Option("--dir", envvar="GRIDLINK_RUN", callback=speak_of, help="The run's folder.")
+]
 BrokerCount = Annotated[
     int | None,
     typer.Option(

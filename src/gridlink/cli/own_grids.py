@@ -2,6 +2,7 @@
 
 import re
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from string import Template
 
@@ -19,6 +20,7 @@ from gridlink.launch import locks
 from gridlink.launch.edits.handover import has_store
 from gridlink.launch.edits.plans import last_ranks
 from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.plan.onto_points import refuse_on_points
 from gridlink.plan.registration_set import whole_grid
 from gridlink.wire.folder import RunFolder
 
@@ -37,6 +39,23 @@ def refuse_other_grids(run: RunSpec, folder: RunFolder, home: Path, remask: bool
                 "the old --grid and --region back. Or give the component a new name, and an "
                 "archiver another --out as well."
             )
+
+
+def refuse_unfit_stations(run: RunSpec, home: Path) -> None:
+    """What an archiver whose --grid has stations would refuse when it joins."""
+    for each in couplings(run.components).values():
+        spec = run.components[each.consumer]
+        if own_program(spec) == "archive" and each.input.grid != SCALARS:
+            file = home / (spec.cwd or "") / _options(spec)[0]
+            if file.is_file() and _has_stations(file):
+                refuse_on_points(each)
+
+
+@cache
+def _has_stations(file: Path) -> bool:
+    with suppress(ConfigError):  # The archiver says what is wrong, unless its run began on it.
+        return Grid.from_file(file).is_of_points
+    return False
 
 
 def _command(spec: ComponentSpec) -> str:

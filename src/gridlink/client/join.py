@@ -49,6 +49,7 @@ from gridlink.config.coupling import (
     gets_of,
 )
 from gridlink.config.cuts import ending_at
+from gridlink.config.dated_messages import with_dates
 from gridlink.config.edits.earlier_fields import for_a_model
 from gridlink.config.edits.history import in_history
 from gridlink.config.members import own_component, written_name
@@ -66,6 +67,7 @@ from gridlink.grids.grid import Grid
 from gridlink.grids.mapped import for_run
 from gridlink.plan import codec
 from gridlink.plan.losses.question import searched_grids
+from gridlink.plan.onto_points import refuse_on_points
 from gridlink.plan.pieces import PieceWriter
 from gridlink.plan.registration import Registration, grid_label, register
 from gridlink.upgrade.lone_seams import refuse_reopened
@@ -302,6 +304,7 @@ def enter(
         with for_run(locator.folder.path):
             searched = searched_grids({**run.components, component: spec}, component)
             registration, grids = _register(spec, grid, cells, halo, rank, searched)
+        _refuse_what_points_lack(run, component, spec, grids)
         if admit:
             admit(registration)
         make_link: Callable[..., Link] = Link
@@ -361,7 +364,7 @@ def enter(
     except BaseException as error:
         poller.close()
         if isinstance(error, GridlinkError):
-            error.args = (f"{component} rank {rank}: join(): {error}",)
+            error.args = (with_dates(f"{component} rank {rank}: join(): {error}", run),)
         raise
 
     session.old_grid = warn_of_old_grids(component, rank, grids)
@@ -452,6 +455,16 @@ def _register(
         raise ConfigError(refusal)
     shares = _by_grid(cells, names), _by_grid(halo, names)
     return register(spec, grids, *shares, rank, _role.get() == "stand-in", searched), grids
+
+
+def _refuse_what_points_lack(
+    run: RunSpec, component: str, spec: ComponentSpec, grids: Mapping[str, Grid]
+) -> None:
+    """The planner would too, but by then the rank would have joined."""
+    if points := {name for name, grid in grids.items() if grid.is_of_points}:
+        for whole in gets_of({**run.components, component: spec}, component).values():
+            for part in whole.each_part() if whole.input.grid in points else ():
+                refuse_on_points(part)
 
 
 def _grid_names(spec: ComponentSpec) -> set[str]:

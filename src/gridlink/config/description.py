@@ -9,7 +9,15 @@ from gridlink.config.coupling import Coupling, MergedCoupling, StackedCoupling, 
 from gridlink.config.cuts import cut_period
 from gridlink.config.members import member_of, written_name, written_outputs
 from gridlink.config.quantities import duration_text
-from gridlink.config.spec import SCALARS, Conversion, FieldSpec, Levels, RunSpec, Vectors
+from gridlink.config.spec import (
+    SCALARS,
+    Conversion,
+    FieldSpec,
+    Levels,
+    OtherLevels,
+    RunSpec,
+    Vectors,
+)
 from gridlink.util.wording import shown
 
 
@@ -88,9 +96,15 @@ def _field(name: str, spec: FieldSpec) -> str:
 
 
 def _levels(levels: Levels) -> str:
-    count, first, last = len(levels.values), levels.values[0], levels.values[-1]
-    text = f"{count} levels from {first:g} to {last:g} {levels.units} {levels.positive}"
-    return " ".join(text.split())
+    ends, kind = levels.bounds or levels.values, "layers" if levels.bounds else "levels"
+    text = f"{len(levels.values)} {kind} from {ends[0]:g} to {ends[-1]:g} {levels.units}"
+    return " ".join([*text.split(), levels.positive]).strip()
+
+
+def describe_levels(levels: OtherLevels) -> str:
+    how = "means of" if levels.wanted.bounds else "interpolated to"
+    along = f" along {levels.along}" * bool(levels.along)
+    return f"{how} {_levels(levels.wanted)}{along}{', extended' * levels.extend}"
 
 
 def _vectors(pairs: Vectors) -> Iterator[str]:
@@ -127,6 +141,7 @@ def _input(coupling: Coupling) -> Iterator[str]:
         notes = [
             _field(f"= {field.source}", field.derived) if field.derived else "",
             _conversion(field.sent(output).units, field.conversion) if field.conversion else "",
+            describe_levels(field.levels) if field.levels else "",
             field.method * (len(methods) > 1),
             f"{field.between} between puts" * bool(field.between),
             f"{field.across} across members" * bool(field.across),

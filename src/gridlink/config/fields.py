@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gridlink.config.derived import derived_field
 from gridlink.config.document import Table, as_text
 from gridlink.config.expressions import parse
+from gridlink.config.other_levels import read_other_levels
 from gridlink.config.quantities import method_named
 from gridlink.config.spec import (
     EARTH_RADIUS,
@@ -18,6 +19,7 @@ from gridlink.config.spec import (
     FieldSpec,
     Fill,
     Method,
+    OtherLevels,
     OutputSpec,
     ReadField,
 )
@@ -84,10 +86,13 @@ def _field(
             )
         return field
 
-    own = ("expr", "extensive") if "expr" in table else ("from", "difference", "expr")
+    own = ("expr", "extensive") if "expr" in table else ("from", "difference", "levels", "expr")
+    if "expr" in table and "levels" in table:
+        table.fail("levels", "cannot be combined with expr. Have the producer put that field.")
     if "expr" in table and "from" in table:
         table.fail("expr", "takes the place of from. Remove one of them.")
     table.allow(*own, "method", "conserve", "units", "weight_by", "fill", "between", "across")
+    levels: OtherLevels | UnsetType = UNSET
     derived: FieldSpec | UnsetType = UNSET
     converted: Conversion | UnsetType = UNSET
     if "expr" in table:
@@ -96,6 +101,7 @@ def _field(
     else:
         spec = output.fields[source := known("from", name)]
         converted = _conversion(table, f'{origin} puts "{source}"', spec)
+        levels = read_other_levels(table, source, output) if "levels" in table else UNSET
     weight_by = known("weight_by", "") if "weight_by" in table else ""
     if weight_by == source:
         table.fail("weight_by", "a field cannot be weighted by itself.")
@@ -112,6 +118,7 @@ def _field(
         conversion=converted,
         fill=UNSET if own_fill == input_fill(fill) else own_fill,
         across=table.choice("across", get_args(Across), "") if "across" in table else UNSET,
+        levels=levels,
     )
 
 

@@ -131,6 +131,8 @@ def _refuse_clashes(table: Table, spec: InputSpec, output: OutputSpec) -> None:
                 "vectors" if spec.vectors else "fields",
                 f'"{x}" and "{y}" are one vector, so they must have the same method and weight_by.',
             )
+        if fields[x].levels != fields[y].levels:
+            table.fail("fields", f'"{x}" and "{y}" are one vector, so they need the same `levels`.')
         if fields[x].per_area != fields[y].per_area:
             table.fail("fields", f'"{x}" and "{y}" are one vector, so both or neither are fluxes.')
         if not are_filled_alike(spec, (x, y)):
@@ -159,6 +161,12 @@ def _refuse_clashes(table: Table, spec: InputSpec, output: OutputSpec) -> None:
             )
     if spec.reduce in ("min", "max") and any(field.weight_by for field in fields.values()):
         table.fail("reduce", f"weight_by has no meaning for a {spec.reduce}. Remove one of them.")
+    if spec.reduce in ("min", "max") and any(field.weight for field in fields.values()):
+        table.fail(
+            "reduce",
+            f"a layer is weighted by its valid share, which has no meaning for a {spec.reduce}. "
+            "Give its `levels` values in place of bounds, or take a mean.",
+        )
     if spec.reduce in ("min", "max") and vectors:
         table.fail(
             "vectors" if spec.vectors else "reduce",
@@ -189,7 +197,7 @@ def _refuse_unconservable(table: Table, spec: InputSpec, output: OutputSpec) -> 
                 is_corrected and field.sent(output).extensive
             ),
             "patch drops its negative weights wherever the weight_by varies": (
-                field.method == "patch" and field.weight_by
+                field.method == "patch" and field.weight
             ),
             'its integrals come from the brokers, which delivery = "direct" passes by': (
                 is_corrected and spec.delivery == "direct"
@@ -341,7 +349,7 @@ def _idle(part: Coupling) -> Iterator[str]:
     if isinstance(read.budget, str) and not _counted_over_a_fraction(part):
         yield (
             f'no budget counts over "{read.budget}", since each field that has one is extensive or '
-            "has a weight_by. Use budget = true."
+            "has a weight_by or layers. Use budget = true."
         )
 
 
@@ -351,7 +359,7 @@ def _counted_over_a_fraction(part: Coupling) -> list[str]:
         name
         for name, field in part.input.fields.items()
         if field.method.startswith("conservative") and name not in components
-        if not (field.weight_by or field.sent(part.output).extensive)
+        if not (field.weight or field.sent(part.output).extensive)
     ]
 
 
@@ -363,6 +371,8 @@ def _budget(table: Table, fields: Mapping[str, ReadField], output: OutputSpec) -
         hint = suggestion(name, output.fields)
         table.fail("budget", f"must be true, false or a field of {table.text('from')}. {hint}")
     over = output.fields[name]
+    for other in (n for n, field in fields.items() if field.levels and over.levels):
+        table.fail("budget", f'"{name}" is not on the `levels` of "{other}". Use budget = true.')
     levels = {field.sent(output).levels for field in fields.values()}
     if whole_in(over.units) is None or (over.levels and levels != {over.levels}):
         table.fail(

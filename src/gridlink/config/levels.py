@@ -1,7 +1,7 @@
 """A field's levels: a count, or the values of a coordinate."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import pairwise
 from typing import Any
 
@@ -18,11 +18,31 @@ def read_levels(field: Table) -> Axis:
     if not isinstance(field.values.get("levels"), Mapping):
         return field.number("levels", 0, 0, MAX_LEVELS), UNSET
     table = field.table("levels")
-    table.allow("values", "units", "positive")
-    table.require("values", "[5, 15, 30]")
-    values: tuple[float, ...] = table.read("values", _coordinates, ())
+    table.allow("values", "bounds", "units", "positive")
+    levels = read_coordinate(table)
+    return len(levels.values), levels
+
+
+def read_coordinate(table: Table, in_any_order: bool = False) -> Levels:
+    """Layers that have only `bounds` lie midway between those."""
+    if "bounds" not in table:
+        table.require("values", "[5, 15, 30]")
+    bounds: tuple[float, ...] = table.read("bounds", _coordinates, ())
+    if len(bounds) == 1:
+        table.fail("bounds", "must have both ends of each layer, as in [0, 10, 30].")
+    middles = tuple(a / 2 + b / 2 for a, b in pairwise(bounds))
+    values = table.read("values", _numbers if in_any_order else _coordinates, middles)
+    layers = zip(values, pairwise(bounds), strict=False)
+    if bounds and not (
+        len(values) == len(middles) and all(min(ends) <= at <= max(ends) for at, ends in layers)
+    ):
+        table.fail("bounds", "must be one more than the values, and each value lie between two.")
     positive: Any = table.choice("positive", ("up", "down"), "") if "positive" in table else ""
-    return len(values), Levels(values, table.text("units"), positive)
+    return Levels(values, table.text("units"), positive, bounds or UNSET)
+
+
+def runs_one_way(values: Sequence[float]) -> bool:
+    return all(a < b for a, b in pairwise(values)) or all(a > b for a, b in pairwise(values))
 
 
 def axis_of(spec: FieldSpec) -> Axis:
@@ -59,13 +79,19 @@ def attributes(levels: Levels) -> dict[str, str]:
     return {key: text for key, text in found.items() if text}
 
 
-def _coordinates(given: object) -> tuple[float, ...]:
+def _numbers(given: object) -> tuple[float, ...]:
     numbers = given if isinstance(given, list | tuple) else ()
     if not 0 < len(numbers) <= MAX_LEVELS or not all(
         type(each) in (int, float) and abs(each) < 1e308 for each in numbers
     ):
         raise ValueError(f"must be a list of 1 to {MAX_LEVELS} finite numbers.")
     values = tuple(map(float, numbers))
-    if not (all(a < b for a, b in pairwise(values)) or all(a > b for a, b in pairwise(values))):
+    if len({*values}) < len(values):
+        raise ValueError("must all differ.")
+    return values
+
+
+def _coordinates(given: object) -> tuple[float, ...]:
+    if not runs_one_way(values := _numbers(given)):
         raise ValueError("must all rise or all fall, as a coordinate does.")
     return values

@@ -52,7 +52,7 @@ def _can_turn(read: InputSpec, output: OutputSpec, pair: tuple[str, str]) -> boo
         return False
     x, y = (read.fields[name] for name in pair)
     return (
-        (x.method, x.weight_by) == (y.method, y.weight_by)
+        (x.method, x.weight_by, x.levels) == (y.method, y.weight_by, y.levels)
         and are_filled_alike(read, pair)
         and not (x.conserve or y.conserve)
         and _are_alike(x.sent(output), y.sent(output))
@@ -82,7 +82,8 @@ def declared_vectors(read: InputSpec, output: OutputSpec) -> Vectors:
         names.setdefault((read.fields[name].source, name.partition(".")[2]), []).append(name)
 
     def way(name: str) -> tuple[object, ...]:
-        return read.fields[name].method, read.fields[name].weight_by, read.fields[name].across
+        field = read.fields[name]
+        return field.method, field.weight_by, field.across, field.levels
 
     for (u, v), version in product(output.vectors, sorted({version for _, version in names})):
         xs, ys = names.get((u, version), []), names.get((v, version), [])

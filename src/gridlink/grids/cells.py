@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import UNSET, Struct, UnsetType, structs
 from numpy.typing import NDArray
 
-from gridlink.grids import boxes, cover, edges, polygons
+from gridlink.grids import boxes, cover, edges, points, polygons
 from gridlink.grids.arrays import Bools, Floats, Ints, unit
 
 _PER_CELL = ("index", "mask", "model_area", "angle")
@@ -50,6 +50,11 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
         return self.lon.ndim == 1
 
     @property
+    def are_points(self) -> bool:
+        """Whether each has one corner, and so no area."""
+        return self.lon.shape[1:] == (1,)
+
+    @property
     def boxed(self) -> bool:
         """Whether the cells lie between meridians and circles of latitude."""
         return self.rectilinear or bool(self.parallels)
@@ -60,7 +65,9 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
 
     @cached_property
     def measures(self) -> polygons.Measures:
-        """Only for polygons."""
+        """Only for polygons and points."""
+        if self.are_points:
+            return points.measure(self.lon, self.lat)
         return (boxes.measure if self.parallels else polygons.measure)(self.lon, self.lat)
 
     def take(self, chosen: NDArray[Any] | slice) -> "Cells":
@@ -237,6 +244,8 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
     @cached_property
     def originals(self) -> Ints:
         """For each cell, the place of the one that it repeats, or else its own."""
+        if self.are_points:  # Each of two that coincide is a station.
+            return np.arange(len(self))
         if not self.rectilinear:
             return polygons.originals(self.lon, self.lat, self.measures, self.mask)
         places, original = np.arange(len(self)), edges.originals(self.lon)

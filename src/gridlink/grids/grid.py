@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from copy import copy
 from functools import cached_property, partial
 from pathlib import Path
@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from gridlink.config.spec import EARTH_RADIUS
 from gridlink.errors import ConfigError
-from gridlink.grids import boxes, edges, polygons
+from gridlink.grids import boxes, edges, points, polygons
 from gridlink.grids.arguments import (
     centre_line,
     checked_area,
@@ -42,7 +42,7 @@ _CELLS_IN_A_RADIAN = 10_000
 
 
 class Grid:
-    """Cells on the sphere. Make one with `rectilinear`, `polygons` or `from_file`."""
+    """Cells on the sphere. Make one with `rectilinear`, `polygons`, `points` or `from_file`."""
 
     def __init__(
         self,
@@ -77,6 +77,8 @@ class Grid:
         """What is wrong with it, if it was made as an earlier release wrongly made it."""
         self.is_region = False
         """Whether its mask also cuts a region out of a larger grid, and so is no coast."""
+        self.names: tuple[str, ...] | None = None
+        """Of its points, for the archive. They are no part of the grid's digest."""
         self._copies: Copies | None = None
         self._mapped: Mapped | None = None
         """If the arrays lie in the run's copy, `_check_copy` must come before any read of them."""
@@ -207,8 +209,27 @@ class Grid:
         return grid
 
     @classmethod
+    def points(
+        cls,
+        lon: ArrayLike,
+        lat: ArrayLike,
+        mask: ArrayLike | None = None,
+        *,
+        names: Iterable[str] | None = None,
+    ) -> "Grid":
+        """Places such as stations, in degrees. They have no area, so they can only be read onto.
+
+        By default, a point gets the value of the cell that holds it. Points may coincide.
+        """
+        x, y, exists = points.checked(lon, lat, mask)
+        corners = x[:, None], y[:, None]
+        grid = cls(x.shape, *corners, mask=exists, centres=(x, y), model_area=None, angle=None)
+        grid.names = None if names is None else points.checked_names(names, grid.size)
+        return grid
+
+    @classmethod
     def from_file(cls, path: str | os.PathLike[str], **options: Any) -> "Grid":
-        """The grid in a CF, SCRIP, UGRID, ESMF mesh, MPAS, FMS or OASIS file."""
+        """The grid in a CF, SCRIP, UGRID, ESMF mesh, MPAS, FMS or OASIS file, or CF's stations."""
         read = partial(cls._read, path, options)
         found = read() if replaced() else read_once(Path(path), options, read)
         grid = cls._of_mapped(found, read) if isinstance(found, BlockFile) else found
@@ -323,6 +344,10 @@ class Grid:
         return self._lon.ndim == 1
 
     @property
+    def is_of_points(self) -> bool:
+        return self._lon.shape[1:] == (1,)
+
+    @property
     def index(self) -> Ints:
         """Each cell's global index, shaped like the grid."""
         index = LazyIndex(self.shape)  # type: ignore[abstract]
@@ -431,7 +456,10 @@ class Grid:
         return structs.replace(Cells.merge([owned, cells]), parallels=cells.parallels)
 
     def __repr__(self) -> str:
-        return f"<Grid: {'rectilinear' if self.is_rectilinear else 'polygons'}, shape {self.shape}>"
+        kind = (
+            "rectilinear" if self.is_rectilinear else "points" if self.is_of_points else "polygons"
+        )
+        return f"<Grid: {kind}, shape {self.shape}>"
 
     def _places(self, index: Ints) -> Ints:
         if self.held is None:

@@ -50,6 +50,9 @@ class Whole(Protocol):
     @property
     def is_rectilinear(self) -> bool: ...
 
+    @property
+    def is_of_points(self) -> bool: ...
+
     def cells(self) -> Cells: ...
 
 
@@ -183,9 +186,9 @@ def _read_noting_sources(read: Callable[[], G]) -> tuple[G, dict[bytes, Version]
 
 
 def _write(place: Path, grid: Whole, sources: dict[bytes, Version]) -> None:
-    """A rectilinear grid is quickly read, so its copy is empty, and only tells that it is one."""
+    """Edges and points are quickly read, so their copy is empty, and only says so."""
     header, arrays = Header(sources), {}
-    if not grid.is_rectilinear:
+    if not (grid.is_rectilinear or grid.is_of_points):
         arrays = _arrays(cells := grid.cells())
         bits = np.packbits(cells.mask).tobytes()
         header = Header(sources, b"", cells.shape, grid.digest, grid.parallels, bits, grid.radius)

@@ -20,12 +20,13 @@ from msgspec import Struct
 from gridlink.cluster.store import sqlite_store
 from gridlink.cluster.store.embedded_etcd.seat import Seat
 from gridlink.cluster.store.interface import Store
+from gridlink.config.dated_messages import with_dates
 from gridlink.errors import ConfigError, GridlinkError
 from gridlink.launch import locks, map_digests, stop_note
 from gridlink.launch.liveness import ended, may_still_write
 from gridlink.launch.strays import kill_tasks_of
 from gridlink.util.durable import sync_folder
-from gridlink.util.logs import log_as_broker
+from gridlink.util.logs import log_as_broker, reword_log
 from gridlink.util.own_files import PRIVATE, secure_folder
 from gridlink.wire import heirs, stamp
 from gridlink.wire.folder import RunFolder, RunManifest
@@ -78,6 +79,7 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
         from gridlink.broker.storage import takeover
 
         folder.hold()
+        reword_log(partial(with_dates, run=folder.manifest().run))
         heir = self._folder_to_go_on_in(folder)
         with locks.claim(folder, self.name, as_heir=heir is None), ExitStack() as cleanup:
             cleanup.push(lambda _, error, __: failed(error) if error else None)
@@ -185,7 +187,11 @@ def _terms(folder: RunFolder) -> dict[str, str]:
     if not folder.own_stamp().seal:
         return {}
     maps = {f"map file of {key}": digest for key, digest in map_digests.digests(folder).items()}
-    return maps | {"storage.keep_checkpoints": str(folder.manifest().run.keep_checkpoints)}
+    run = folder.manifest().run
+    return maps | {
+        "storage.keep_checkpoints": str(run.keep_checkpoints),
+        "run.attributes": str(sorted((run.attributes or {}).items())),
+    }
 
 
 def local_config(name: str, manifest: RunManifest) -> BrokerConfig:

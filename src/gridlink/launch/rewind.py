@@ -26,6 +26,7 @@ from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
 from gridlink.launch.ownership import require_own
 from gridlink.launch.upgrade.folder import convert
 from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.provenance import provenance_of
 from gridlink.wire.folder import FORMAT, WITH_CHANGEOVERS, RunFolder
 from gridlink.wire.upgrade import missed_values
 
@@ -141,6 +142,8 @@ def branch(parent: RunFolder, child: RunFolder, wanted: int | None) -> tuple[int
             run = Edit(source.view.spec, source, Joins()).write(draft, keeps_earlier=False)
             draft.create(replace(manifest, run=run, seeds=[]))
             map_digests.copy(source.folder, draft)
+            origin = manifest.identity.run if manifest.identity else ""
+            replace(provenance_of(parent.path), parent=origin, branched_at=cut).write(draft.path)
             note_limits(draft, source.first_own_puts() | noted_limits(parent))
             if are_old_grids_accepted(parent):
                 accept_old_grids(draft)

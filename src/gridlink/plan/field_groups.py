@@ -5,6 +5,7 @@ Most inputs have one field group. Each field group is planned on its own, and is
 packet.
 """
 
+from array import array
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -12,9 +13,11 @@ from gridlink.config.bearings import bearings
 from gridlink.config.coupling import Coupling
 from gridlink.config.expressions import operands, parse
 from gridlink.config.measures import whole_in
-from gridlink.config.spec import FieldSpec, Method, OutputSpec, Vectors
+from gridlink.config.other_levels import in_units_of, source_levels
+from gridlink.config.spec import LAYER_SHARE, FieldSpec, Method, OutputSpec, Vectors
+from gridlink.regrid.columns import Level, LevelMap
 from gridlink.regrid.compass import COMPONENTS
-from gridlink.regrid.derivation import Component, Derivation, Formula
+from gridlink.regrid.derivation import Component, Derivation, Derived, Formula
 from gridlink.regrid.preparation import ComponentPlanes, Preparation, Source
 from gridlink.regrid.sparse_operator import Arithmetic, Pick
 
@@ -147,8 +150,8 @@ class _Sorter:
         for name in piece_order(self._output):
             self._first_plane[name] = count
             count += planes_of(self._output.fields[name])
-        self._formulas: dict[int, Formula | Component] = {}
-        """The planes of expressions and components, numbered on from those of a piece."""
+        self._formulas: dict[int, Derived] = {}
+        """The planes that are derived, numbered on from those of a piece."""
         for source, spec in sorted(
             {f.source: f.derived for f in self._read.fields.values() if f.derived}.items()
         ):
@@ -157,6 +160,12 @@ class _Sorter:
                 planes = {name: self._plane(name, level) for name in operands(term)}
                 self._formulas[count + level] = Formula(term, tuple(planes.items()))
             count += planes_of(spec)
+        self._first_level: dict[str, int] = {}
+        """By the consumer's name for a field on other levels. Any layers' shares follow those."""
+        for name in sorted(n for n, field in self._read.fields.items() if field.levels):
+            self._first_level[name], levels = count, self._levels_of(name)
+            self._formulas |= enumerate(levels, count)
+            count += len(levels)
         self._bearings, self._first_made = bearings(coupling), count
         self._components: dict[str, range] = {}
         """In a total, by bearing."""
@@ -165,7 +174,7 @@ class _Sorter:
         """In a total: of a field, weighted by a field or by none."""
         for names in self._groups(self._read.vectors, finely=False).values():
             for name in names:
-                self._place(name, self._read.fields[name].weight_by)
+                self._place(name, self._read.fields[name].weight)
 
     def field_groups(self) -> list[FieldGroup]:
         groups = self._groups(self._coupling.vectors, finely=True)
@@ -184,11 +193,11 @@ class _Sorter:
         """After `field_groups`, whose budgets may add planes."""
         pairs: list[tuple[int, int]] = []
         for x, y in self._coupling.vectors:
-            by = self._read.fields[x].weight_by
+            by = self._read.fields[x].weight
             pairs += zip(self._place(x, by), self._place(y, by), strict=True)
         derivation, sources = self._derived(self._folded)
         names = tuple(
-            (self._read.fields[name].source, by, level)
+            (self._read.fields[name].quantity, by, level)
             for (name, by), places in self._places.items()
             for level in range(len(places))
         )
@@ -197,19 +206,19 @@ class _Sorter:
             (f"{names[place][0]}: component {k}", *names[place][1:])
             for name in self._components
             for k in range(COMPONENTS)
-            for place in self._place(name, self._read.fields[name].weight_by)
+            for place in self._place(name, self._read.fields[name].weight)
         )
         return Totals(tuple(sources), tuple(pairs), derivation, names, components)
 
     def _component_planes(self) -> ComponentPlanes:
-        own = (self._place(name, self._read.fields[name].weight_by) for name in self._components)
+        own = (self._place(name, self._read.fields[name].weight) for name in self._components)
         places = tuple(place for each in own for place in [*each] * COMPONENTS)
         return ComponentPlanes(len(self._folded) - len(places), places)
 
     def _component_sources(self, name: str) -> list[Source]:
         found = []
         for k in range(COMPONENTS):
-            for plane, by in self._sources(name, self._read.fields[name].weight_by):
+            for plane, by in self._sources(name, self._read.fields[name].weight):
                 bearing, made = self._formulas.get(plane, plane), self._first_made
                 assert not isinstance(bearing, Component)
                 self._formulas[made] = Component(bearing, self._bearings[name], k)
@@ -218,7 +227,7 @@ class _Sorter:
         return found
 
     def _derived(self, sources: list[Source]) -> tuple[Derivation, list[Source]]:
-        """If any is an expression's: how to make a piece of just these, and their places in it."""
+        """If any is derived: how to make a piece of just these, and their places in it."""
         used = sorted(set().union(*sources) - {-1})
         if self._formulas.keys().isdisjoint(used):
             return (), sources
@@ -238,7 +247,7 @@ class _Sorter:
             shared = finely and bool(self._spec(name).extensive)
             method = "conservative" if shared else fields[name].method
             filled = finely and not shared and self._read.fill_of(name) == "nearest"
-            weighted = bool(fields[name].weight_by)
+            weighted = bool(fields[name].weight)
             conserved = finely and bool(self._read.conserve_of(name))
             per_area = finely and fields[name].per_area
             kind = _Kind(method, weighted, name in components, shared, filled, conserved, per_area)
@@ -254,7 +263,29 @@ class _Sorter:
 
     def _sources(self, name: str, by: str) -> list[Source]:
         plane, levels = self._first_plane[self._read.fields[name].source], self._spec(name).levels
+        plane = self._first_level.get(name, plane)
+        if by == LAYER_SHARE:
+            return [(plane + k, plane + levels + k) for k in range(levels)]
         return [(plane + k, self._plane(by, k) if by else -1) for k in range(levels or 1)]
+
+    def _levels_of(self, name: str) -> list[Level]:
+        """A vector's levels count only where both its components are valid."""
+        fields, output = self._read.fields, self._output
+        source, levels = fields[name].source, fields[name].levels
+        assert levels
+        own, is_of_layers = source_levels(levels, source, output), bool(levels.wanted.bounds)
+        map = LevelMap(
+            output.fields[source].levels,
+            self._first_plane[levels.along] if levels.along else -1,
+            array("d", (own.bounds or ()) if is_of_layers else own.values).tobytes(),
+            array("d", in_units_of(own, levels.wanted)).tobytes(),
+            is_of_layers,
+            levels.extend,
+        )
+        partners = [y if x == name else x for x, y in self._coupling.vectors if name in (x, y)]
+        partner = self._first_plane[fields[partners[0]].source] if partners else -1
+        count = len(levels.wanted.values) * (1 + is_of_layers)
+        return [Level(map, (self._first_plane[source], partner), k) for k in range(count)]
 
     def _place(self, name: str, by: str) -> range:
         if (name, by) not in self._places:
@@ -273,7 +304,7 @@ class _Sorter:
         wholes: list[float] = []
         turns = {n: self._bearings[n] for n in names if n in self._bearings and not budget}
         for k, name in enumerate([*names, *turns]):
-            by, width = read.fields[name].weight_by or weight_by, width_of(self._spec(name))
+            by, width = read.fields[name].weight or weight_by, width_of(self._spec(name))
             if k < len(names):
                 own, places = self._sources(name, by), self._place(name, by) if reduced else ()
             else:
@@ -286,7 +317,8 @@ class _Sorter:
             else:
                 packing += [Pick(plane, width, width) for plane, _ in own]
             sources += own
-            wholes += [(by and whole_in(self._output.fields[by].units)) or 1] * len(own)
+            share = self._output.fields.get(by)
+            wholes += [(share and whole_in(share.units)) or 1] * len(own)
         derivation, sources = ((), sources) if reduced else self._derived(sources)
         if derivation and not kind.weighted:
             packing = [p._replace(source=k) for p, (k, _) in zip(packing, sources, strict=True)]

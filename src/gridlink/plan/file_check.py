@@ -13,6 +13,8 @@ from gridlink.grids.grid import Grid
 from gridlink.plan.field_groups import planes_of, width_of
 from gridlink.plan.loss_search import refuse_losses
 from gridlink.plan.losses.question import may_lose, totals_of
+from gridlink.plan.onto_points import refuse_on_points
+from gridlink.plan.registration import refuse_puts_on_points
 from gridlink.plan.summary import reads_kept, storage_advice
 from gridlink.plan.vectors_and_totals import lone_components, refuse_doubts, undeclared
 from gridlink.regrid import mapfile
@@ -31,6 +33,8 @@ def check_files(run: RunSpec) -> Iterator[str]:
             key = _key((component, name))
             with _about(key):
                 grid = grids[component, name] = Grid.from_file(source.file, **source.options)
+                if any(output.grid == name for output in spec.outputs.values()):
+                    refuse_puts_on_points(grid, name)
             yield f"{key}: shape {grid.shape}, {grid.mask.sum():,} of {grid.size:,} unmasked"
     for place, pairs in _vectors(run).items():
         listed = ", ".join(f"({x}, {y})" for x, y in pairs)
@@ -39,6 +43,8 @@ def check_files(run: RunSpec) -> Iterator[str]:
         origin = grids.get((coupling.producer, coupling.output.grid))
         goal = grids.get((coupling.consumer, coupling.input.grid))
         with _about(key := f"components.{coupling.consumer}.inputs.{coupling.name}"):
+            if goal is not None and goal.is_of_points:
+                refuse_on_points(coupling)
             notes = [*_notes(coupling, origin, goal)]
             if origin is not None and goal is not None and may_lose(coupling):
                 refuse_losses(coupling, origin.cells(), goal.cells())

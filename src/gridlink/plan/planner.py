@@ -24,6 +24,7 @@ from gridlink.plan.cell_query import (
 from gridlink.plan.field_groups import FieldGroup, field_groups
 from gridlink.plan.integrals import budget_rows
 from gridlink.plan.integrals.columns import areas_once, conserving
+from gridlink.plan.onto_points import refuse_on_points
 from gridlink.plan.registration import LocalCells, Registration, as_owned
 from gridlink.plan.repeats import closes_seam
 from gridlink.plan.routing import Inbox, Router
@@ -62,6 +63,8 @@ def build(
     """
     shares = target_shares(coupling, targets)
     target, places = target_cells(shares)
+    if target.are_points:
+        refuse_on_points(coupling)
     if not source_cells:
         parts = {rank: _empty_part(coupling, share) for rank, share in shares.items()}
         return ShardSchedule(False, {}, parts, int(target.mask.sum()))

@@ -176,6 +176,7 @@ def register(
         else:
             grid, share = grids[name], _share(grids[name], cells.get(name), halo.get(name))
         if name in written:
+            refuse_puts_on_points(grid, name)
             share = _as_source(share, grid)
         if any(read.grid == name and read.budget for read in spec.inputs.values()):
             if spec.ranks == 1 and share.cells.is_whole:
@@ -189,6 +190,14 @@ def register(
             share = structs.replace(share, land=_share_of_land(grid, rank, spec.ranks))
         shares[name] = share
     return Registration(shares)
+
+
+def refuse_puts_on_points(grid: Grid, name: str) -> None:
+    if grid.is_of_points:
+        raise ConfigError(
+            f"{grid_label(name)} is one of points, which can only be read onto, but an output is "
+            'on it. Give that output a grid of cells, as in grid = "cells".'
+        )
 
 
 def seam_reads(coupling: Coupling) -> dict[int, range]:

@@ -50,6 +50,8 @@ def grid_around(cells: Cells) -> Grid:
     """Any other cells are masked, and as polygons have 0 for every coordinate."""
     polygons = partial(Grid.polygons, parallels=bool(cells.parallels))
     spread = partial(on_grid, cells)
+    if cells.are_points:
+        return Grid.points(spread(cells.lon[:, 0]), spread(cells.lat[:, 0]), spread(cells.mask))
     make, laid_out = (Grid.rectilinear, np.asarray) if cells.rectilinear else (polygons, spread)
     centres = None
     if cells.lon_centres is not None and cells.lat_centres is not None:

@@ -1,10 +1,10 @@
-"""The planes of expressions, worked out for each source cell of a piece.
+"""The planes of expressions and other levels, worked out for each source cell of a piece.
 
 Every operation here is one that IEEE 754 rounds exactly, so all processors give the same bits.
 """
 
 from collections.abc import Callable
-from functools import reduce
+from functools import cached_property, reduce
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,6 +13,7 @@ from gridlink.config.expressions import Operation, Term
 from gridlink.grids.arrays import Floats
 from gridlink.regrid import blocks, compass
 from gridlink.regrid.blocks import Buffer, Column
+from gridlink.regrid.columns import FieldPlanes, Level, LevelMap
 
 
 def _power(base: Any, exponent: float) -> Any:
@@ -56,7 +57,7 @@ class Formula(NamedTuple):
     planes: tuple[tuple[str, int], ...]
     """Where each of its fields lies in a piece."""
 
-    def apply(self, piece: list[Column]) -> Column:
+    def apply(self, piece: "_Planes") -> Column:
         fields = {name: np.asarray(piece[k].values, np.float64) for name, k in self.planes}
         values = evaluate(self.term, fields)
         values[values != values] = np.nan  # Processors differ in the sign of a new NaN.
@@ -71,24 +72,46 @@ class Formula(NamedTuple):
 class Component(NamedTuple):
     """One of a bearing's, as `compass` has them."""
 
-    bearing: int | Formula
+    bearing: int | Formula | Level
     turn: float
     number: int
 
-    def apply(self, piece: list[Column]) -> Column:
-        values, counts = _made(self.bearing, piece)
+    def apply(self, piece: "_Planes") -> Column:
+        values, counts = piece[self.bearing]
         own = compass.components(values, self.turn)[self.number]
         return Column(own if counts is None else np.where(counts, own, 0), counts)
 
 
-Derivation = tuple[int | Formula | Component, ...]
+Derived = Formula | Component | Level
+Derivation = tuple[int | Derived, ...]
 """The planes of a new piece: each is one of the old piece's, or is worked out from those."""
 
 
 def derive(derivation: Derivation, piece: Buffer) -> Buffer:
-    old = blocks.columns(piece)
-    return blocks.assemble([_made(each, old) for each in derivation], steps=1, mask_width=1)
+    planes = _Planes(derivation, piece)
+    return blocks.assemble([planes[each] for each in derivation], steps=1, mask_width=1)
 
 
-def _made(plane: int | Formula | Component, piece: list[Column]) -> Column:
-    return piece[plane] if isinstance(plane, int) else plane.apply(piece)
+class _Planes:
+    """Those of a piece, and those that can be made of it."""
+
+    def __init__(self, derivation: Derivation, piece: Buffer) -> None:
+        self._piece = piece
+        wanted: dict[LevelMap, dict[FieldPlanes, None]] = {}
+        for each in (e.bearing if isinstance(e, Component) else e for e in derivation):
+            if isinstance(each, Level):
+                wanted.setdefault(each.map, {})[each.field] = None
+        self._levels = {
+            (map, field): planes
+            for map, fields in wanted.items()
+            for field, planes in zip(fields, map.apply(piece, [*fields]), strict=True)
+        }
+
+    @cached_property
+    def _own(self) -> list[Column]:
+        return blocks.columns(self._piece)
+
+    def __getitem__(self, plane: int | Derived) -> Column:
+        if isinstance(plane, Level):
+            return self._levels[plane.map, plane.field][plane.number]
+        return self._own[plane] if isinstance(plane, int) else plane.apply(self)

@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from msgspec import structs
 
 from gridlink.config.quantities import neighbourhood
 from gridlink.config.spec import Method
@@ -10,6 +11,7 @@ from gridlink.grids import edges
 from gridlink.grids.arrays import Bools, distinct, starts_of
 from gridlink.grids.cells import Cells
 from gridlink.regrid import clipping, nearest, neighbours, second_order, separable
+from gridlink.regrid.holding import holding
 from gridlink.regrid.interpolation import bilinear, patch
 from gridlink.regrid.rows import Rows
 
@@ -57,8 +59,7 @@ def weights(
     """
     source, existing = source.counted(), target.unmasked()
     rounding = min(rounding, rounding_for(source, target))
-    overlap = separable if source.rectilinear and existing.rectilinear else clipping
-    rows: Rows = overlap.conservative(source, existing, method == "conservative2", rounding)
+    rows = _overlaps(source, existing, method == "conservative2", rounding)
     copied = np.zeros(len(existing), bool)
     if copies:
         rows, copied = _without_slivers(rows, source, existing)
@@ -83,6 +84,16 @@ def weights(
             rows = Rows(np.arange(count + 1), nearest.closest(existing, source)[0], np.ones(count))
         rows = rows.scattered(covered)
     return rows.scattered(target.mask)
+
+
+def _overlaps(source: Cells, target: Cells, moments: bool, rounding: float) -> Rows:
+    """A point lies wholly in the cell that holds it."""
+    if target.are_points:
+        rows = holding(source, target)
+        return structs.replace(rows, offsets=target.points()[rows.targets()]) if moments else rows
+    overlap = separable if source.rectilinear and target.rectilinear else clipping
+    found: Rows = overlap.conservative(source, target, moments, rounding)
+    return found
 
 
 def whole_but_for_rounding(rows: Rows, source: Cells, target: Cells) -> Bools:

@@ -2,6 +2,7 @@
 
 import logging
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
@@ -65,6 +66,17 @@ def log_as_broker(file: Path | None = None) -> None:
     logging.basicConfig(
         level=logging.INFO, format=line, handlers=[_Unblocking(handlers)], force=True
     )
+
+
+def reword_log(reword: Callable[[str], str]) -> None:
+    """Pass each line of this process's log through `reword`. Only Gridlink's own processes do."""
+
+    def rewrite(record: logging.LogRecord) -> bool:
+        record.msg, record.args = reword(record.getMessage()), None
+        return True
+
+    for handler in logging.getLogger().handlers:
+        handler.addFilter(rewrite)
 
 
 @outwaiting

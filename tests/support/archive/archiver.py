@@ -9,6 +9,7 @@ import xarray
 
 from tests.harness import gridlink_command
 from tests.support.archive import ocean
+from tests.support.archive.contents import anonymous
 from tests.support.archive.ocean import OCEAN
 
 
@@ -33,6 +34,8 @@ def start_archiver(run, *options, rank=0):
 def dataset(folder):
     files = sorted(folder.glob("*.nc"))
     parts = [xarray.load_dataset(file) for file in files]
+    for part in parts:
+        part.attrs = anonymous(part.attrs)
     return xarray.combine_by_coords(parts, data_vars="minimal", compat="equals", join="exact")
 
 

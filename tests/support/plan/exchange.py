@@ -245,7 +245,7 @@ class Exchange:
         """For each field: its masked values and its fractions on the whole target grid, flat."""
         frames, found = self.frames(*puts, path=path), {}
         for name, read in self.coupling.input.fields.items():
-            spec = self.coupling.output.fields[read.source]
+            spec = read.sent(self.coupling.output)
             shape = (spec.levels, self.b.size) if spec.levels else (self.b.size,)
             values, fractions = np.ma.masked_all(shape, spec.dtype), np.zeros(shape)
             for rank, frame in frames.items():

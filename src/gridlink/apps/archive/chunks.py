@@ -10,10 +10,11 @@ from typing import Any
 import netCDF4
 
 from gridlink.apps.archive.dataset import dataset
+from gridlink.spec import OF_CONTENTS
 
 _MOST = 1 << 18
 """The most cells of a grid that is not cut, and the most values in a chunk of one that is."""
-_ROWS = {"cell", "y", "lat"}
+_ROWS = {"cell", "station", "y", "lat"}
 """The dimensions along which a grid is cut."""
 
 
@@ -40,13 +41,14 @@ def chunks(variable: "netCDF4.Variable[Any]", is_cut: bool) -> Iterator[tuple[sl
     return product(*cuts)
 
 
-def differ_only_in_chunks(one: Path, other: Path) -> bool:
-    """As the files of a large grid do, if an earlier release wrote one of them."""
+def differ_only_in_form(one: Path, other: Path) -> bool:
+    """In their logbooks, or in their chunks, as after an earlier release wrote a large grid."""
     with suppress(OSError, RuntimeError), dataset(one) as ours, dataset(other) as theirs:
         if _labels(ours) != _labels(theirs):
             return False
         pairs = [(each, theirs[name]) for name, each in ours.variables.items()]
-        return any(a.chunking() != b.chunking() for a, b in pairs) and all(
+        is_cut_alike = all(a.chunking() == b.chunking() for a, b in pairs)
+        return not (is_cut_alike and repr(vars(ours)) == repr(vars(theirs))) and all(
             a[at].tobytes() == b[at].tobytes() for a, b in pairs for at in chunks(a, True)
         )
     return False
@@ -54,4 +56,4 @@ def differ_only_in_chunks(one: Path, other: Path) -> bool:
 
 def _labels(file: netCDF4.Dataset) -> str:
     variables = [(n, v.dtype, v.dimensions, v.shape, vars(v)) for n, v in file.variables.items()]
-    return repr((file.data_model, vars(file), variables))
+    return repr((file.data_model, [*map(vars(file).get, OF_CONTENTS)], variables))

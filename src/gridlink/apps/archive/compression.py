@@ -114,4 +114,5 @@ def _write_opening(source: netCDF4.Dataset, path: Path, is_cut: bool) -> None:
             new.setncatts(labels)
             if is_fixed:
                 new.set_auto_maskandscale(False)
+                new.set_auto_chartostring(False)
                 _copy(old, new, is_cut)

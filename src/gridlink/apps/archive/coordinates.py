@@ -41,6 +41,10 @@ def define_levels(file: netCDF4.Dataset, name: str, axis: Axis) -> None:
     counted = {"long_name": "level, in the model's order", "units": "1"}
     numbers.setncatts(attributes(given) if given else counted)
     numbers[:] = given.values if given else np.arange(count)
+    if given and given.bounds:
+        numbers.bounds = f"{name}_bnds"
+        bounds = file.createVariable(numbers.bounds, "f8", (name, "bnds"))
+        bounds[:] = sliding_window_view(given.bounds, 2)
 
 
 def define_members(file: netCDF4.Dataset, count: int) -> None:
@@ -48,6 +52,43 @@ def define_members(file: netCDF4.Dataset, count: int) -> None:
     numbers = file.createVariable("member", "i4", ("member",))
     numbers.setncatts(MEMBER_ATTRIBUTES)
     numbers[:] = np.arange(count)
+
+
+def coordinates_of(grid: Grid, mark_unknown: bool) -> "Coordinates | Stations":
+    return Stations(grid) if grid.is_of_points else Coordinates(grid, mark_unknown)
+
+
+class Stations:
+    """As `Coordinates`, for CF's time series. Stations that have no names are numbered."""
+
+    def __init__(self, grid: Grid) -> None:
+        self._grid, self.lengths = grid, {"station": grid.size}
+        longest = max(len(name.encode()) for name in grid.names or [""])
+        self._width = longest // 4 * 4 + 4
+        """In whole words, so that the names need no padding after them."""
+
+    def define(self, file: netCDF4.Dataset) -> dict[str, str]:
+        file.createDimension("station", 1)
+        fill = None if self._grid.mask.all() else FILL
+        for name, labels in _AXES.items():
+            file.createVariable(name, "f8", ("station",), fill_value=fill).setncatts(labels)
+        if not self._grid.names:
+            numbers = file.createVariable("station", "i4", ("station",))
+            numbers.setncatts({"long_name": "station number", "cf_role": "timeseries_id"})
+            return {"coordinates": "lat lon"}
+        file.createDimension("name_length", self._width)
+        names = file.createVariable("station_name", "S1", ("station", "name_length"))
+        names.setncatts({"long_name": "station", "cf_role": "timeseries_id", "_Encoding": "utf-8"})
+        return {"coordinates": "lat lon station_name"}
+
+    def values(self, band: range) -> dict[str, NDArray[Any]]:
+        cells = cells_in(self._grid, band)
+        known = cells.mask | (cells.lon[:, 0] != cells.lat[:, 0])
+        found = {n: np.where(known, at, FILL) for n, at in zip(_AXES, cells.centres(), strict=True)}
+        if not self._grid.names:
+            return found | {"station": cells.index.astype(">i4")}
+        names = [name.encode() for name in self._grid.names[band.start : band.stop]]
+        return found | {"station_name": np.array(names, f"S{self._width}")}
 
 
 class Coordinates:

@@ -17,6 +17,7 @@ def dataset(file: Path, mode: Literal["r", "r+", "w"] = "r") -> Iterator[netCDF4
         path = f"/proc/self/fd/{folder}/{file.name}"
         with netCDF4.Dataset(path, mode, format="NETCDF4_CLASSIC") as opened:
             opened.set_auto_maskandscale(False)
+            opened.set_auto_chartostring(False)
             yield opened
     finally:
         os.close(folder)

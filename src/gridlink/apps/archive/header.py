@@ -15,6 +15,23 @@ _SIZES = {1: 1, 2: 1, 3: 2, 4: 4, 5: 4, 6: 8}
 """Of a value, by the number of its type."""
 
 
+Attributes = Mapping[str, str | int | float]
+
+
+def _text(text: str) -> bytes:
+    content = text.encode()
+    return struct.pack(">I", len(content)) + content + bytes(-len(content) % 4)
+
+
+def _typed(value: str | int | float) -> bytes:
+    """An attribute's type, length and value. The format has no whole numbers of over 32 bits."""
+    if isinstance(value, str):
+        return struct.pack(">I", 2) + _text(value)
+    if isinstance(value, int) and abs(value) < 1 << 31:
+        return struct.pack(">IIi", 4, 1, value)
+    return struct.pack(">IId", 6, 1, value)
+
+
 class Variable(NamedTuple):
     at: int
     size: int
@@ -24,12 +41,14 @@ class Variable(NamedTuple):
 
 
 class Header:
-    def __init__(self, image: bytes, lengths: Mapping[str, int]) -> None:
-        """The `image` has no record. The header has one, and these dimensions' `lengths`."""
+    def __init__(self, image: bytes, lengths: Mapping[str, int], more: Attributes) -> None:
+        """The `image` has no record. The header has one, these dimensions' `lengths`, and `more`
+        global attributes."""
         self._text, self._at = bytearray(image), 4
         self._put(">I", 1)
         dimensions = [self._dimension(lengths) for _ in self._list()]
-        self._skip_attributes()
+        self.growth = self._add_attributes(more)
+        """The bytes that those attributes take."""
         entries = []
         for _ in self._list():
             name = self._name()
@@ -38,7 +57,7 @@ class Header:
             size = _SIZES[self._take(">I")] * math.prod(filter(None, shape))
             entries.append((0 in shape, self._at, name, size, self._take(">I"), self._take(">Q")))
 
-        at = end = min(entry[-1] for entry in entries)
+        at = end = min(entry[-1] for entry in entries) + self.growth
         self.variables: dict[str, Variable] = {}
         for is_record, self._at, name, size, old_size, old_at in sorted(entries):
             self._put(">I", min(size, MOST_BYTES + 3))
@@ -73,6 +92,17 @@ class Header:
             return self._take(">I")
         self._put(">I", lengths[name])
         return lengths[name]
+
+    def _add_attributes(self, more: Attributes) -> int:
+        """To the end of the list that comes next, which must not be empty."""
+        count_at = self._at + 4
+        self._skip_attributes()
+        (count,) = struct.unpack_from(">I", self._text, count_at)
+        struct.pack_into(">I", self._text, count_at, count + len(more))
+        added = b"".join(_text(name) + _typed(value) for name, value in more.items())
+        self._text[self._at : self._at] = added
+        self._at += len(added)
+        return len(added)
 
     def _skip_attributes(self) -> None:
         for _ in self._list():

@@ -7,6 +7,7 @@ cells go, in the coordinates as in the fields, without opening a file that other
 """
 
 from collections.abc import Callable, Collection, Iterator, Mapping
+from copy import copy
 from functools import partial
 from typing import Any
 
@@ -19,24 +20,29 @@ from gridlink.apps.archive.bands import batches
 from gridlink.apps.archive.coordinates import (
     FILL,
     Coordinates,
+    Stations,
+    coordinates_of,
     define_levels,
     define_members,
     define_time,
 )
-from gridlink.apps.archive.header import MOST_BYTES, Header
+from gridlink.apps.archive.header import MOST_BYTES, Attributes, Header
+from gridlink.apps.archive.level_names import axes_in
 from gridlink.apps.archive.series import Record
 from gridlink.apps.archive.target import Target
 from gridlink.errors import ConfigError
 from gridlink.geometry import Floats
 from gridlink.spec import (
+    LAYER_SHARE,
     Axis,
     Coupling,
     MergedCoupling,
     RunSpec,
     StackedCoupling,
     axis_of,
-    dimension_names,
+    describe_levels,
     duration_text,
+    why_not_archived,
 )
 
 _METHODS = {"instant": "point", "mean": "mean", "sum": "sum", "min": "minimum", "max": "maximum"}
@@ -59,6 +65,8 @@ class Layout:
     ) -> None:
         """Files on a `plain` grid go on with a series that was begun without fractions."""
         coupling = target.coupling
+        if reason := max(why_not_archived(part.input) for part in coupling.each_part()):
+            raise ConfigError(f"{coupling.key}: {reason}")
         self.size = target.grid.size
         self._bounded = coupling.reduced
         self._plain = plain
@@ -69,21 +77,30 @@ class Layout:
         self._levels = {name: spec.planes for name, spec in coupling.fields.items()}
         """Each member's count."""
         self.most_variables = 2 * len(self._dtypes) + 10
-        levels = levels or dimension_names(coupling.output.fields.values())
+        levels = levels or axes_in(coupling)
         title = run.name.encode()[: len(_NAME)].decode(errors="ignore").encode()
-        self._coordinates = Coordinates(plain or target.grid, mark_unknown=not plain)
+        self._coordinates = coordinates_of(plain or target.grid, mark_unknown=not plain)
         image, self._measures = _image(run, target, self._coordinates, bool(plain), levels)
         at = image.index(_NAME) + 3
-        self.padding = 4 * ((at + len(_NAME)) // 4 - (at + len(run.name.encode())) // 4)
-        """By how much the header is longer than with only the name."""
-        image = image.replace(_NAME, title.ljust(len(_NAME), b"\0"), 1)
-        self._header = Header(image, self._coordinates.lengths)
-        self.record_at = self._header.variables["time"].at
+        self._after_name = 4 * ((at + len(_NAME)) // 4 - (at + len(run.name.encode())) // 4)
+        self._image = image.replace(_NAME, title.ljust(len(_NAME), b"\0"), 1)
+        self._lay_out({})
         for name in (n for n, each in self._header.variables.items() if each.size > MOST_BYTES):
             raise ConfigError(
                 f'{coupling.key}: one step of "{name}" is over the 4 GiB that the archive\'s '
                 "format holds. Archive it on a coarser grid, or put it as several fields."
             )
+
+    def with_logbook(self, logbook: Attributes) -> "Layout":
+        """A copy whose files have these global attributes too."""
+        (layout := copy(self))._lay_out(logbook)
+        return layout
+
+    def _lay_out(self, logbook: Attributes) -> None:
+        self._header = Header(self._image, self._coordinates.lengths, logbook)
+        self.record_at = self._header.variables["time"].at
+        self.padding = self._after_name + self._header.growth
+        """By how much the header is longer than with only the name, and no logbook."""
 
     def form(self, record_at: int) -> str:
         """The same for files that have each value at the same place."""
@@ -99,7 +116,7 @@ class Layout:
         for some in batches(cells):
             measures = {name: of(some) for name, of in self._measures.items()}
             for name, values in (self._coordinates.values(some) | measures).items():
-                content = values.astype(">f8")
+                content = values.astype(">f8" if values.dtype.kind == "f" else values.dtype)
                 yield variables[name].at + some.start * content[:1].nbytes, content.tobytes()
 
     def blank(self, names: Collection[str], cells: range) -> Iterator[tuple[int, bytes]]:
@@ -150,7 +167,7 @@ class Layout:
 def _image(
     run: RunSpec,
     target: Target,
-    coordinates: Coordinates,
+    coordinates: Coordinates | Stations,
     is_plain: bool,
     levels: Mapping[Axis, str],
 ) -> tuple[bytes, _Measures]:
@@ -175,15 +192,18 @@ def _image(
                 "history": "Written by gridlink archive" + " " * shortened,
             }
         )
+        if target.grid.is_of_points:
+            file.featureType = "timeSeries"
         define_time(file, run, bounded=coupling.reduced)
         dimensions, ties = tuple(coordinates.lengths), coordinates.define(file)
-        for axis in dimension_names(coupling.output.fields.values()):
+        for axis in axes_in(coupling):
             define_levels(file, levels[axis], axis)
         if isinstance(coupling, StackedCoupling):
             define_members(file, len(coupling.parts))
         names, measures = {}, _Measures()
         if not is_plain:
-            ties, measures = _define_measures(file, target, dimensions, ties)
+            if not target.grid.is_of_points:
+                ties, measures = _define_measures(file, target, dimensions, ties)
             names = target.names()
         for name in sorted(coupling.input.fields):
             across = (
@@ -264,13 +284,19 @@ def _define_field(
     over_area = " area: mean" if read.method.startswith("conservative") else ""
     if spec.extensive and not read.per_area:
         over_area = " area: sum"
+    if "station" in dimensions:
+        over_area = ""
+    levels = (each for each in dimensions if each.startswith("level_"))
+    over_layer = f"{next(levels)}: mean " if read.weight == LAYER_SHARE else ""
+    over_time = f"time: {_METHODS[coupling.input.reduce]}"
     over_members = f" realization: {_STATISTICS[read.across]}" if read.across else ""
+    on_levels = describe_levels(read.levels) if read.levels else ""
     attributes = {
         "standard_name": "" if read.per_area else spec.standard_name,
         "long_name": spec.long_name or name,
         "units": read.conversion.units if read.conversion else spec.units,
-        "comment": read.source if read.derived else "",
-        "cell_methods": f"time: {_METHODS[coupling.input.reduce]}{over_area}{over_members}",
+        "comment": read.source if read.derived else on_levels,
+        "cell_methods": over_layer + over_time + over_area + over_members,
         "regridding": f"{read.method}, normalize = {coupling.input.normalize}"
         + (f", weighted by {read.weight_by}" if read.weight_by else ""),
     }

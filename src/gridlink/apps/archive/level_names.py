@@ -12,6 +12,11 @@ from gridlink.util.durable import write_whole
 _FILE = "levels.json"
 
 
+def axes_in(coupling: Coupling) -> dict[Axis, str]:
+    """Those that the input's files define, with their default names: the output's, and others."""
+    return dimension_names([*coupling.output.fields.values(), *coupling.fields.values()])
+
+
 def level_names(work: Path, coupling: Coupling) -> dict[Axis, str]:
     """The same for every rank, whether or not another has yet kept them."""
     names: dict[Axis, str] = {}
@@ -19,7 +24,7 @@ def level_names(work: Path, coupling: Coupling) -> dict[Axis, str]:
         text = (work / _FILE).read_bytes()
         stored = msgspec.json.decode(text, type=dict[str, tuple[int, Levels | None]])
         names = {(size, given or msgspec.UNSET): name for name, (size, given) in stored.items()}
-    for axis in dimension_names(coupling.output.fields.values()):
+    for axis in (*axes_in(coupling), *axes_in(coupling.with_all_versions())):
         choices = (f"level_{axis[0]}" + f"_{k}" * (k > 1) for k in count(1))
         names.setdefault(axis, next(name for name in choices if name not in names.values()))
     return names

@@ -25,7 +25,12 @@ def quantities(coupling: Coupling) -> dict[str, str]:
     for part in coupling.each_part():
         for name, field in part.input.fields.items():
             made = field.conversion or field.derived
-            words = field.source, made.units if made else "", field.weight_by, part.input.normalize
+            words = (
+                field.quantity,
+                made.units if made else "",
+                field.weight_by,
+                part.input.normalize,
+            )
             found.setdefault(name, []).extend(words)
     return {name: "\n".join(words) for name, words in found.items()}
 

@@ -24,6 +24,7 @@ from gridlink.apps.archive.files import InputFiles, page_of
 from gridlink.apps.archive.folders import spare_folder
 from gridlink.apps.archive.layout import Layout
 from gridlink.apps.archive.level_names import keep_level_names, level_names
+from gridlink.apps.archive.logbook import Logbook
 from gridlink.apps.archive.meaning import Meaning, quantities
 from gridlink.apps.archive.months import take_back
 from gridlink.apps.archive.series import Series, order
@@ -67,9 +68,9 @@ class Place:
         self.levels = level_names(work := self._work_folder(content), self.coupling)
         # In this order, since another rank may be writing them in the other.
         target.has_own_sphere = not any(work.glob("*.meaning")) or (work / _OWN_SPHERE).exists()
-        self.layout = Layout(self.run, target, self.plain, self.levels)
+        self._layout = Layout(self.run, target, self.plain, self.levels)
         self.content, self.format = content, format
-        self._versions: dict[int | None, tuple[Target, Layout]] = {}
+        self._versions: dict[object, tuple[Target, Layout]] = {}
         self._compressor = Compressor()
         self._has_entered = self._has_met_a_stranger = False
         self.spare: Path | None = None
@@ -121,6 +122,7 @@ class Place:
         """Once the rank has joined."""
         name = self.coupling.name
         self._link, self._fence, self.coupling = link, fence, link.couplings[name]
+        self._logbook = Logbook(self.handle.path, link)
         self.is_guest = link.component not in self.run.components
         self._open(fence.root)
         key = f"{link.component}-{link.run_id}-{len(link.rewinds)}"
@@ -275,14 +277,16 @@ class Place:
         return self.bounds(t)[1]
 
     def version(self, t: int) -> tuple[Target, Layout]:
-        """A file from before an edit has the fields that its frame has."""
-        if not (version := version_at(self.coupling.input, self.coupling.window(t)[0])):
-            return self.target, self.layout
-        if version.until not in self._versions:
-            target = dataclasses.replace(self.target, coupling=self.coupling.at(t))
-            layout = Layout(self.run, target, self.plain, self.levels)
-            self._versions[version.until] = target, layout
-        return self._versions[version.until]
+        """A file from before an edit has the fields that its frame has, and its puts' logbook."""
+        first, last = self.coupling.window(t)
+        version, logbook = version_at(self.coupling.input, first), self._logbook.at(last)
+        if (key := (version and version.until, *logbook.items())) not in self._versions:
+            target, layout = self.target, self._layout
+            if version:
+                target = dataclasses.replace(target, coupling=self.coupling.at(t))
+                layout = Layout(self.run, target, self.plain, self.levels)
+            self._versions[key] = target, layout.with_logbook(logbook)
+        return self._versions[key]
 
     def finished(self, draft: Path, t: int) -> Path:
         """A whole draft of that read or its month, in the archive's format."""

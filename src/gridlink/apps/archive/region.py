@@ -1,6 +1,7 @@
 """The part of a grid whose centres lie in a box. Its cells are the grid's own."""
 
 from collections.abc import Iterable
+from itertools import compress
 
 import numpy as np
 from msgspec import structs
@@ -35,6 +36,9 @@ def within(grid: Grid, box: Box) -> Grid:
             f"--region {west:g},{east:g},{south:g},{north:g} has the centre of no unmasked cell. "
             "Widen it, or give it cells of its own, as in --grid 40x30."
         )
+    if grid.is_of_points:
+        names = grid.names and [*compress(grid.names, inside)]
+        return Grid.points(lon[inside], lat[inside], cells.mask[inside], names=names)
     if not grid.is_rectilinear:  # Land counts, since a coast may move, unless it was left blank.
         inside &= cells.mask | (cells.area() > 0)
     elif (np.diff(np.flatnonzero(inside.reshape(grid.shape).any(0))) > 1).any():

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from numpy.typing import NDArray
 
-from gridlink.apps.archive.chunks import differ_only_in_chunks
+from gridlink.apps.archive.chunks import differ_only_in_form
 from gridlink.apps.archive.dataset import dataset
 from gridlink.util.durable import make_folder, sync_folder
 from gridlink.util.exclusive import unused
@@ -62,7 +62,7 @@ class Series:
         """Whether a file has the name already, and other contents."""
         if not (file := self._folder / name).exists() or filecmp.cmp(draft, file, False):
             return False
-        return not differ_only_in_chunks(draft, file)
+        return not differ_only_in_form(draft, file)
 
     def record(self, name: str) -> Record:
         """Empty if the file cannot be read."""
@@ -74,12 +74,18 @@ class Series:
         return nullcontext(self._folder / name)
 
     def publish(self, draft: Path, name: str) -> None:
-        """A file that has the name already is taken back, unless it has the same contents."""
+        """A file that has the name already is taken back, unless it has the same contents.
+
+        It then stays as it is, with the logbook of the job that first wrote it.
+        """
         if not self._folder.exists():
             make_folder(self._folder)
         if self.contradicts(draft, name):
             self.take_back([name])
-        draft.replace(self._folder / name)
+        if (self._folder / name).exists():
+            draft.unlink()
+        else:
+            draft.replace(self._folder / name)
         sync_folder(self._folder)
 
     def insert(self, draft: Path, name: str) -> None:

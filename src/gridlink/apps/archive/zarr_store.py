@@ -88,6 +88,7 @@ class ZarrStore:
                     fill = None if array["fill_value"] == "NaN" else array["fill_value"]
                     variable = out.createVariable(key, dtype, dimensions, fill_value=fill)
                     variable.setncatts(labels)
+                    variable.set_auto_chartostring(False)
                     variable[:] = record[key].reshape(variable.shape)
 
     def has(self, draft: Path) -> bool:
@@ -277,11 +278,15 @@ class ZarrStore:
         return dict(found) if _COUNT in found and found[_COUNT]["shape"][0] else {}
 
 
+def _labels(of: object) -> dict[str, Any]:
+    return {name: np.asarray(label).tolist() for name, label in vars(of).items()}
+
+
 def _metadata_of(source: netCDF4.Dataset, old: _Metadata) -> _Metadata:
     """With the attributes that users have added to the store."""
-    metadata: _Metadata = {".zgroup": {"zarr_format": 2}, ".zattrs": source.__dict__}
+    metadata: _Metadata = {".zgroup": {"zarr_format": 2}, ".zattrs": _labels(source)}
     for key, variable in source.variables.items():
-        labels = {name: np.asarray(label).tolist() for name, label in variable.__dict__.items()}
+        labels = _labels(variable)
         dtype = variable.dtype.newbyteorder("<")
         metadata[f"{key}/.zarray"] = {
             "zarr_format": 2,

@@ -84,6 +84,11 @@ def polygons(lon: bytes, lat: bytes, options: GridOptions, corner_dim: int, trut
     return _keep(_grids, fortran_polygons(make, *corners, count, corner_dim))
 
 
+def points(lon: bytes, lat: bytes, truth: int) -> int:
+    _speak(truth)
+    return _keep(_grids, Grid.points(view(lon, "lon"), view(lat, "lat")))
+
+
 def grid_from_file(path: str, options: str, truth: int) -> int:
     _speak(truth)
     return _keep(_grids, Grid.from_file(path, **_table(options, "options")))

@@ -6,7 +6,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from gridlink.dates import DAY, time_label, year_seconds
+from gridlink.dates import DAY, time_label, with_dates, year_seconds
 from gridlink.spec import RunSpec, longest
 from gridlink.status import (
     SEEDS,
@@ -82,11 +82,11 @@ def overview(run: RunSpec, status: Status) -> Overview:
         status.brokers,
         key=lambda b: (_is_well(b), not b.coordinator, -b.memory_bytes),
     )
+    causes = delaying_causes(run, status, models=False)
+    findings = _findings(status, causes, len(placed) - two_copies)
     return Overview(
         run=status.run,
-        findings=_findings(
-            status, delaying_causes(run, status, models=False), len(placed) - two_copies
-        ),
+        findings=[Finding(each.severity, with_dates(each.text, run)) for each in findings],
         components=[
             _progress(run, each, ranks[each.name], status.inputs) for each in status.components
         ],

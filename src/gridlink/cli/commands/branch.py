@@ -3,6 +3,7 @@ from typing import Annotated
 
 import typer
 
+from gridlink.cli.dating import dated
 from gridlink.cli.options import Cut, Folder, model_time
 
 
@@ -18,6 +19,6 @@ def command(
 
     parent, child = RunFolder(folder), RunFolder(new_folder)
     cut, lines = branch(parent, child, model_time(parent.manifest().run, to) if to else None)
-    typer.echo(
-        "\n".join([f"{child.path} begins as {parent.path} was at {time_text(cut)}.", *lines])
-    )
+    typer.echo(f"{child.path} begins as {parent.path} was at {dated(time_text(cut))}.")
+    for line in lines:
+        typer.echo(dated(line))

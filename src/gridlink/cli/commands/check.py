@@ -21,6 +21,7 @@ def command(
 ) -> None:
     """Validate a run file or a namcouple and show how it was understood."""
     from gridlink.cli.commands import stand_in
+    from gridlink.cli.own_grids import refuse_other_grids, refuse_unfit_stations
     from gridlink.cli.stand_in_check import check_stand_ins
     from gridlink.config.coupling import couplings
     from gridlink.config.description import describe
@@ -49,8 +50,8 @@ def command(
             typer.echo(line)
         for line in check_stand_ins(run, run_file.parent, bool(folder), stand_in.command):
             typer.echo(line)
+        refuse_unfit_stations(run, run_file.parent)
         if folder:
-            from gridlink.cli.own_grids import refuse_other_grids
             from gridlink.launch.preview import preview
 
             refuse_other_grids(run, RunFolder(folder), run_file.parent, remask)

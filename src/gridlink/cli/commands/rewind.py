@@ -1,5 +1,6 @@
 import typer
 
+from gridlink.cli.dating import dated
 from gridlink.cli.options import Cut, Folder, model_time
 
 
@@ -14,5 +15,6 @@ def command(folder: Folder, to: Cut = "") -> None:
     place = RunFolder(folder)
     prepare(RunHandle(place))
     cut, lines = rewind(place, model_time(place.manifest().run, to) if to else None)
-    typer.echo("\n".join([f"Rewound to {time_text(cut)}. Later steps are forgotten.", *lines]))
+    for line in f"Rewound to {time_text(cut)}. Later steps are forgotten.", *lines:
+        typer.echo(dated(line))
     take_back(RunHandle(place))

@@ -3,6 +3,7 @@ from typing import Annotated
 
 import typer
 
+from gridlink.cli.dating import speak_of
 from gridlink.cli.options import (
     BrokerCount,
     JobLength,
@@ -117,6 +118,7 @@ def command(
     place = RunFolder(folder)
     under_slurm = not (local or brokers or simulate_machines) and in_allocation()
     run = native or described.rehearse(place, restarts > 0, under_slurm)
+    speak_of(run)
     refuse_other_grids(run, place, run_file.parent, remask)
     if keep_old_grid:
         accept_old_grids(place)

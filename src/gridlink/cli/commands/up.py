@@ -1,5 +1,6 @@
 import typer
 
+from gridlink.cli.dating import speak_of
 from gridlink.cli.options import (
     BrokerCount,
     Folder,
@@ -32,6 +33,7 @@ def command(
     from gridlink.wire.folder import RunFolder
 
     run, place = load(run_file, why_no_shares), RunFolder(folder)
+    speak_of(run)
     place.hold()
     prepare(RunHandle(place))
     if keep_old_grid:

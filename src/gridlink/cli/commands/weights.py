@@ -67,6 +67,9 @@ def command(
     with on_cores(cores):
         first = Grid.from_file(source, **_options(src)).cells()
         second = Grid.from_file(target, **_options(dst)).cells()
+    for path, cells in (source, first), (target, second):
+        if cells.are_points:
+            raise typer.BadParameter(f"{path} has stations, and a map file needs cells.")
     made = write_map(output, method, first, second, cores, reach)
 
     typer.echo(f"{output}: {made.weights:,} {method} weights, {first.shape} to {second.shape}")

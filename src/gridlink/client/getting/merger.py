@@ -107,7 +107,7 @@ class PartAssembler(ConvertingAssembler):
     def round_off(self, name: str) -> float:
         """How far from the truth a fraction of 1 may be."""
         read = self._coupling.input
-        return _OF_GIVEN_SHARES if read.weights or read.fields[name].weight_by else _OF_OVERLAPS
+        return _OF_GIVEN_SHARES if read.weights or read.fields[name].weight else _OF_OVERLAPS
 
     def fraction(self, name: str) -> Floats:
         field_group = self._field_groups[self._field_group_of[name]]

@@ -152,6 +152,12 @@ def _layouts(run: RunSpec, component: str) -> dict[str, object]:
         name: (
             (run.begin, each.input.every, each.input.lag, each.input.reduce),
             {n: (spec.dtype, spec.planes, spec.units) for n, spec in each.fields.items()},
+            {
+                (n, field.levels.wanted)
+                for part in each.each_part()
+                for n, field in part.input.fields.items()
+                if field.levels
+            },
         )
         for name, each in gets_of(run.components, component).items()
     }

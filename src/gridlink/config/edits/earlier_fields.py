@@ -355,7 +355,8 @@ def _named(versions: Sequence[Version], parts: Sequence[Coupling], number: int) 
 
 def _is_put(field: ReadField, put: Mapping[str, FieldSpec]) -> bool:
     names = _operands(field, put)
-    return names is not None and {*names, field.weight_by} - {""} <= put.keys()
+    along = field.levels.along if field.levels else ""
+    return names is not None and {*names, field.weight_by, along} - {""} <= put.keys()
 
 
 def _operands(field: ReadField, put: Mapping[str, FieldSpec]) -> list[str] | None:

@@ -22,7 +22,7 @@ from gridlink.config.edits.earlier_fields import (
 )
 from gridlink.config.edits.late_declarations import matched, with_gains, with_stored_vectors
 from gridlink.config.inputs import refuse_unheeded
-from gridlink.config.levels import lie_apart
+from gridlink.config.levels import axis_of, lie_apart
 from gridlink.config.members import member_of, written_name
 from gridlink.config.spec import (
     EDIT_MARKS,
@@ -83,7 +83,7 @@ def with_settings(stored: RunSpec, run: RunSpec) -> RunSpec:
         )
 
     storage = "memory", "durability", "disposable", "keep_checkpoints"
-    settings = "lost", "stalled", "tls", "end", "min_members", *storage
+    settings = "lost", "stalled", "tls", "end", "min_members", "attributes", *storage
     updated = replace(stored, **{key: getattr(run, key) for key in settings})
     components = matched(component, stored.components, run.components)
     return replace(updated, components=components)
@@ -191,6 +191,21 @@ def _refusals(stored: RunSpec, run: RunSpec, remasks: bool) -> Iterator[str]:
             pair = old.outputs[output], new.outputs[output]
             yield from _of_output(f"{key}.outputs.{output}", *pair)
     yield from _of_reads_between_puts(stored, run)
+    yield from _of_other_levels(stored, run)
+
+
+def _of_other_levels(stored: RunSpec, run: RunSpec) -> Iterator[str]:
+    """A name keeps its levels, since archives and recordings go on under it."""
+    were, are = (couplings(each.components, all_versions=False) for each in (stored, run))
+    for old, new in ((were[key], each) for key, each in are.items() if key in were):
+        for name in sorted(old.input.fields.keys() & new.input.fields.keys()):
+            was, now = old.input.fields[name], new.input.fields[name]
+            axes = axis_of(was.sent(old.output)), axis_of(now.sent(new.output))
+            if (was.levels or now.levels) and axes[0] != axes[1]:
+                yield (
+                    f"components.{new.consumer}.inputs.{new.name}.fields.{name} has other levels. "
+                    f'Read those under a new name, with from = "{now.source}".'
+                )
 
 
 def _of_members(key: str, old: Collection[str], new: Collection[str]) -> Iterator[str]:

@@ -55,16 +55,26 @@ def date_at(start: str, calendar: str, t: int) -> Any:
     """The cftime date so many seconds after `start`, which is `YYYY-MM-DD hh:mm:ss`."""
     import cftime
 
+    kind: Any = type(cftime.num2date(0, "days since 2000-01-01", calendar))
+    return kind(*_parts_at(start, calendar, t))
+
+
+def date_text(start: str, calendar: str, t: int) -> str:
+    """The same date as `2030-01-02 06:00`. It has seconds only if those are not 0."""
+    year, month, day, hour, minute, second = _parts_at(start, calendar, t)
+    text = f"{'-' * (year < 0)}{abs(year):04}-{month:02}-{day:02} {hour:02}:{minute:02}"
+    return f"{text}:{second:02}" if second else text
+
+
+def _parts_at(start: str, calendar: str, t: int) -> tuple[int, ...]:
     days, seconds = divmod(_seconds(calendar, *parts_of(start)) + int(t), DAY)
     month, day = month_and_day(calendar, days)
     year = month // 12 - (month < 12 and calendar in WITHOUT_YEAR_0)
-    clock = seconds // 3600, seconds // 60 % 60, seconds % 60
-    kind: Any = type(cftime.num2date(0, "days since 2000-01-01", calendar))
-    return kind(year, month % 12 + 1, day, *clock)
+    return year, month % 12 + 1, day, seconds // 3600, seconds // 60 % 60, seconds % 60
 
 
 def time_at(start: str, calendar: str, date: Sequence[int]) -> int:
-    """The reverse, for a date's `timetuple()`."""
+    """The reverse of `date_at`, for a date's `timetuple()`."""
     return _seconds(calendar, *date[:6]) - _seconds(calendar, *parts_of(start))
 
 

@@ -12,7 +12,18 @@ from gridlink.grids.arrays import Bools, Floats
 from gridlink.grids.files.angles import read_angle
 from gridlink.grids.files.assemble import G, GridClass, assemble
 from gridlink.grids.files.coordinates import Survey
-from gridlink.grids.files.formats import cf, cice, esmf, fms, maps, mpas, oasis, scrip, ugrid
+from gridlink.grids.files.formats import (
+    cf,
+    cice,
+    esmf,
+    fms,
+    maps,
+    mpas,
+    oasis,
+    scrip,
+    stations,
+    ugrid,
+)
 from gridlink.grids.files.masks import named_mask
 from gridlink.grids.files.netcdf import File, listing, open_file
 from gridlink.grids.files.options import Format, Options, parse_options
@@ -53,7 +64,11 @@ _CHOICES = ("grid", "variable", "lon", "lat", "location", "bounds")
 @replaceable
 def read_grid(cls: GridClass[G], path: str | os.PathLike[str], given: Mapping[str, object]) -> G:
     """The grid in a file, or a ConfigError that says what is wrong or unclear."""
-    with open_outline(path, given) as (file, options, outline):
+    options = parse_options(given)
+    with open_file(_entry(Path(path))) as file:
+        if stations.recognises(file, options):
+            return stations.read(cls, file, options, given)
+        outline = _outline(file, options, given)
         return assemble(cls, file, options, outline, read_angle(file, options, outline))
 
 
@@ -64,23 +79,27 @@ def open_outline(
     """All of a grid but its angle, for a caller that knows more of it than the file says."""
     options = parse_options(given)
     with open_file(_entry(Path(path))) as file:
-        kind = options.format or next(k for k, r in _READERS.items() if r.recognises(file))
-        if kind == "cice" and options.variable and not options.format:
-            kind = "cf"  # Only a history file has data to choose from.
-        for name in _CHOICES:
-            if name in given and name not in _READERS[kind].OPTIONS:
-                raise file.error(f'the option {name} does not apply to the format "{kind}".')
-        try:
-            outline = _READERS[kind].read(file, options)
-        except ConfigError:
-            if kind != "cf" or not cice.settles(file, options):
-                raise
-            outline = cice.read(file, options)
-        if options.mask is not False and not options.own_mask:
-            outline.mask = _mask(file, options, outline)
-        if options.area is not False and not options.own_area:
-            outline.area = _area(file, options, outline)
-        yield file, options, outline
+        yield file, options, _outline(file, options, given)
+
+
+def _outline(file: File, options: Options, given: Mapping[str, object]) -> Outline:
+    kind = options.format or next(k for k, r in _READERS.items() if r.recognises(file))
+    if kind == "cice" and options.variable and not options.format:
+        kind = "cf"  # Only a history file has data to choose from.
+    for name in _CHOICES:
+        if name in given and name not in _READERS[kind].OPTIONS:
+            raise file.error(f'the option {name} does not apply to the format "{kind}".')
+    try:
+        outline = _READERS[kind].read(file, options)
+    except ConfigError:
+        if kind != "cf" or not cice.settles(file, options):
+            raise
+        outline = cice.read(file, options)
+    if options.mask is not False and not options.own_mask:
+        outline.mask = _mask(file, options, outline)
+    if options.area is not False and not options.own_area:
+        outline.area = _area(file, options, outline)
+    return outline
 
 
 def _entry(path: Path) -> Path:

@@ -36,6 +36,8 @@ class GridClass(Protocol[G]):
 
     def polygons(self, *args: Any, **kwargs: Any) -> G: ...
 
+    def points(self, *args: Any, **kwargs: Any) -> G: ...
+
 
 def assemble(
     cls: GridClass[G], file: File, options: Options, outline: Outline, angle: Floats | None

@@ -186,16 +186,22 @@ class Survey:
         return true or names
 
     def _is(self, name: str, kind: str) -> bool:
-        units, names = _SIGNS[kind]
-        standard = self.file.text(name, "standard_name").lower()
-        if not self.dimensions[name] or standard.startswith("projection_"):
-            return False
-        if standard.endswith(("longitude", "latitude")):
-            return standard.endswith(kind)
-        stated = spelling(self.file, name)
-        if name in self._listed and re.fullmatch(r"|deg(rees?)?|rad(ians?)?", stated):
-            names = "|".join([names, *listed_names(kind)])
-        return bool(re.fullmatch(units, stated) or re.fullmatch(names, name.lower()))
+        is_listed = name in self._listed
+        return bool(self.dimensions[name]) and is_coordinate(self.file, name, kind, is_listed)
+
+
+def is_coordinate(file: File, name: str, kind: str, is_listed: bool = False) -> bool:
+    """Whether a variable is a "longitude" or a "latitude". Some other may list it as one."""
+    units, names = _SIGNS[kind]
+    standard = file.text(name, "standard_name").lower()
+    if standard.startswith("projection_"):
+        return False
+    if standard.endswith(("longitude", "latitude")):
+        return standard.endswith(kind)
+    stated = spelling(file, name)
+    if is_listed and re.fullmatch(r"|deg(rees?)?|rad(ians?)?", stated):
+        names = "|".join([names, *listed_names(kind)])
+    return bool(re.fullmatch(units, stated) or re.fullmatch(names, name.lower()))
 
 
 @replaceable

@@ -30,6 +30,7 @@ from gridlink.launch.edits.upgrade.lone_seams import need_twins
 from gridlink.launch.ownership import require_own
 from gridlink.plan.second_order_maps import refuse_maps_for_gradients
 from gridlink.util.durable import sync_folder
+from gridlink.util.provenance import EarlierAttributes, provenance_of
 from gridlink.wire import widening
 from gridlink.wire.folder import WITH_CHANGEOVERS, RunFolder
 
@@ -54,6 +55,7 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
         drop_taken(folder)
         refuse_earlier_carryovers(run, folder)
         store_first_strays(run, folder)
+        _note_earlier_attributes(run, folder)
         stored, maps = folder.manifest().run, map_digests.rewritten(run, folder)
         is_asked = new_cells or new_masks or maps or other_edits(stored, run)
         mends_seams = not locks.running(folder) and need_twins(folder)
@@ -75,6 +77,15 @@ def carry_over(run: RunSpec, folder: RunFolder, new_cells: bool, new_masks: bool
                 raise ConfigError(f"{text}{', or masks' * new_masks}: {error}") from None
     if joins.wider_stand_ins:
         request.unlink()
+
+
+def _note_earlier_attributes(run: RunSpec, folder: RunFolder) -> None:
+    """Record the stored `run.attributes`, if others are about to replace them."""
+    stored = folder.manifest().run.attributes
+    if stored != run.attributes and not locks.running(folder):
+        view, past = StoredRun(folder).view, provenance_of(folder.path)
+        earlier = EarlierAttributes(stored or {}, view.last_cut(), len(view.run.rewinds))
+        replace(past, earlier=(*past.earlier, earlier)).write(folder.path)
 
 
 def _make_edit(run: RunSpec, folder: RunFolder, joins: Joins) -> None:

@@ -19,6 +19,7 @@ from gridlink.plan import codec, planner
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.footprint import footprint
+from gridlink.plan.onto_points import needing_area, refuse_on_points
 from gridlink.plan.registration import SEAM, Registration
 from gridlink.plan.rivers import surroundings
 from gridlink.plan.schedule import ShardSchedule
@@ -69,6 +70,12 @@ def excused(stored_run: StoredRun, run: RunSpec, component: str) -> dict[str, st
 def refuse_unplannable(stored_run: StoredRun, old: Coupling, new: Coupling) -> None:
     """One plan serves the fields of all versions, and a gain is for good. So a field that the
     planner refuses would keep the others from being read, even after the edit was undone."""
+    if needing_area(new) and not needing_area(old):
+        shares = (
+            each.grids.get(new.input.grid) for each in last_ranks(stored_run, new.consumer).values()
+        )
+        if any(share and share.cells.are_points for share in shares):
+            refuse_on_points(new)
     why = may_be_refused(old, new) and _refusal(stored_run, new)
     if why and not _refusal(stored_run, old):
         raise ConfigError(
