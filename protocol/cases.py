@@ -376,7 +376,20 @@ CASES = [
     flaw("final", "sync_awaits_puts", STUCK),
     flaw("final", "answer_after_cut", TWO_VERSIONS),
     flaw("final", "old_disk_passes", LOST, "OLD_DISKS=true"),
-    # The rules of journal/rings.md, which are not built.
+    # Rule 34
+    Case("put_logs", "put_logs", "STEPS=2 LOSSES=2"),
+    Case("put_logs", "longer_put_logs", "STEPS=3 LOSSES=1"),
+    flaw("put_logs", "near_spared", LOST),
+    flaw("put_logs", "far_answers_first", LOST),
+    flaw("put_logs", "freed_when_asked", LOST),
+    flaw("put_logs", "freed_by_own_sync", LOST),
+    flaw("put_logs", "failure_ignored", LOST),
+    flaw("put_logs", "failure_off_the_log", LOST),
+    flaw("put_logs", "one_log", LOST),
+    flaw("put_logs", "start_without_a_holder", LOST),
+    flaw("put_logs", "logs_dropped", LOST),
+    flaw("put_logs", "old_logs", TWO_VERSIONS),
+    # The rings of journal/rings.md, which are not built.
     Case("unsynced", "rings", "STEPS=3 SLOTS=2"),
     Case("unsynced", "rings_with_faults", "MOVES=true STALLS=true EVICTIONS=true STEPS=2 SLOTS=1"),
     flaw("unsynced", "one_kernel", LOST),

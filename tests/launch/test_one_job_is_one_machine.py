@@ -1,4 +1,4 @@
-"""A scheduler ends all of a job's brokers at once, so its puts must be on disk."""
+"""A scheduler ends all of a job's brokers at once, so two machines must have written its puts."""
 
 from concurrent.futures import FIRST_COMPLETED, wait
 from resource import RLIM_INFINITY, RLIMIT_FSIZE
@@ -26,6 +26,30 @@ def test_puts_outlive_all_the_brokers_of_a_job(start_run, monkeypatch, variable,
         assert ocean.next_time("out") == 20
         for t in (0, 10):
             check(air.get("ocean", t), t)
+
+
+@pytest.mark.parametrize("crashed", [0, 1], ids=["near", "far"])
+def test_a_killed_job_that_lost_one_machines_cache_has_every_put(start_run, monkeypatch, crashed):
+    monkeypatch.setenv("PBS_JOBID", "17.server")
+    run = start_run(pair(every=1000, reduce="mean"))
+    ocean, _ = run.join("ocean", grid=GRID), run.join("air", grid=GRID)
+    put(ocean, *range(0, 900, 10))
+    holder = run.holders("ocean")[crashed]
+    for name in (brokers := list(run.broker_processes())):
+        run.pause_broker(name)
+    run.kill_broker(*brokers)
+    files = list(run.folder.data_dir(holder).rglob("*.puts"))
+    assert files
+    for file in files:
+        file.unlink()
+    run.up()
+    with run.join("ocean", grid=GRID) as ocean, run.join("air", grid=GRID) as air:
+        assert ocean.next_time("out") == 900
+        put(ocean, *range(900, 1010, 10))
+        frame = air.get("ocean", 1000)
+        check(frame, sum(frame.window) / 2)
+    run.down()
+    assert not list(run.dir.rglob("*.puts"))
 
 
 def test_a_run_that_recovers_together_is_not_synced(start_run, monkeypatch):
@@ -64,6 +88,5 @@ def test_a_killed_srun_loses_no_put(start_run, submit):  # noqa: F811
         exit
     """
     submit(run, steer=steer).result()
-    assert "Each put is synced to disk" in (run.path / "slurm-1.out").read_text()
     run.up().holders("ocean")
     assert [r.outputs for r in run.status().ranks if r.component == "ocean"] == [{"state": 7}]

@@ -9,6 +9,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from math import inf
+from unittest.mock import patch
 
 from tests.simulator import (
     backlogs,
@@ -26,6 +27,7 @@ from tests.simulator import (
     variety,
 )
 from tests.simulator.clock import Breach
+from tests.simulator.world import World
 
 KINDS = {
     "harsh": "10 to 30 faults, close together",
@@ -41,6 +43,7 @@ KINDS = {
     "unclean": "jobs end with one, two or all machines, and no model restarts to the same bits",
     "resuming": "sources lose puts, and readers with checkpoints begin wherever they may",
     "leaving": "the models recover together, while a reader detaches and a guest reads",
+    "job": "with any other kind: the brokers are in a scheduler's job, so they log their puts",
     "launched": "the coordinator's policy restarts the ranks, through a launcher",
 }
 MIX = [
@@ -74,7 +77,8 @@ def simulate(kinds, seed, trace=None):
     source = launching if "launched" in kinds else source
     source = resuming if "resuming" in kinds else source
     source = unclean if "unclean" in kinds else source
-    return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
+    with patch.object(World, "is_always_in_job", "job" in kinds):
+        return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 
 
 def _spinning(*_):

@@ -28,6 +28,20 @@ def copies(lives, component, rank, time):
     )
 
 
+def written(lives, component, rank, time):
+    """How many brokers' kernels have been given the put, in a log of puts or in a synced state."""
+
+    def has_synced(broker):
+        states = (replica.store.load() for replica in broker.node.replicas.values())
+        members = (state.member(component, rank) for state in states if state)
+        return any(member.streams[OUTPUT].next > time for member in members if member)
+
+    names = {broker.name for broker in lives if (component, rank, time) in broker.logged}
+    if len(names) < 2:
+        names |= {broker.name for broker in lives if has_synced(broker)}
+    return len(names)
+
+
 def commits(broker):
     """The puts that are committed in the segments whose words this broker has yet to close."""
     return {

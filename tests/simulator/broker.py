@@ -9,9 +9,9 @@ from gridlink.broker import epoch
 from gridlink.broker.exchange import read_server
 from gridlink.broker.health import page_watch
 from gridlink.broker.node import Node
-from gridlink.broker.replication import backlog, horizons_ahead, state_transfer
+from gridlink.broker.replication import backlog, horizons_ahead, put_writes, state_transfer
 from gridlink.broker.state import blob
-from gridlink.broker.storage import horizon_log
+from gridlink.broker.storage import horizon_log, put_log
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.client import direct
 from gridlink.client.getting import ahead
@@ -33,7 +33,7 @@ from gridlink.wire.sockets import SILENCE
 from tests.simulator import audit
 from tests.simulator.clock import Process
 from tests.simulator.courier import CourierThread, Way
-from tests.simulator.lines import LineThread
+from tests.simulator.lines import LineThread, WriterThread
 from tests.simulator.memory import Memory
 
 _SECONDS = {"turn": 0.0005, "plan": 0.03, "disk": 0.02, "store": 0.01}
@@ -68,6 +68,8 @@ def thresholds(scenario):
             stack.enter_context(patch.object(direct, "LEAST_IN_FILE", 0))
             stack.enter_context(patch.object(direct, "SharedMemory", Mock(create=Memory)))
             stack.enter_context(patch.object(membership, "FEW", 2))
+            stack.enter_context(patch.object(put_writes, "STEPS_A_SYNC", 3))
+            stack.enter_context(patch.multiple(put_log, STEPS_A_FILE=1, MOST_FULL_FILES=3))
         yield
 
 
@@ -79,12 +81,14 @@ class Broker(Process):
         self.leaving = False
         self.exited = lambda: None
         self._writes, self.lines = {}, Lines()
+        self.line_threads, self._writers, self.logged = [], [], set()
         self.late_readers, self.landed = {}, set()
         """The lines with bytes that wait for their threads, and the puts that wait for a turn."""
         life = self._random.getrandbits(62)
         port = name if world.scenario.fixed_ports else self.pid
         where = {"address": f"{machine}:{port}", "machine": machine, "host": machine}
         where["identity"] = getattr(disk, "identity", Identity("simulated"))
+        where["job"] = "simulated" if world.scenario.in_job else ""
         self.card = BrokerInfo(
             name=name, life=life, seed=store is not None, started=self.now(), **where
         )
@@ -96,6 +100,7 @@ class Broker(Process):
         run, horizons = world.scenario.run, disk.horizons if world.scenario.traces else None
         self.node, self.memory_limit = None, inf
         given = {"horizons": horizons, "marks": disk.marks, "free_memory": self._free_memory}
+        given["puts"] = disk.puts if world.scenario.in_job else None
         self.node = Node(self, run, self.card, disk, store, **given)
         world.folder.post(self.card)
 
@@ -119,7 +124,14 @@ class Broker(Process):
         self.courier_thread.heed_bell()
         self.rouse()
 
+    def writer(self):
+        self._writers = [each for each in self._writers if not each.writer.is_closed]
+        self._writers.append(thread := WriterThread(self))
+        return thread.writer
+
     def rouse(self):
+        for thread in self._writers:
+            thread.wake()
         if self.lines.queue.rung:
             self.natively(0, self.turn)
 
@@ -175,7 +187,9 @@ class Broker(Process):
                 job()
             except _EXPECTED:
                 continue
-        self.disk.tearing = False
+        for thread in self._writers:
+            thread.cut_short()
+        self._writers, self.disk.tearing = [], False
 
     def _takes(self, pool):
         slowness = self.disk.slowness if pool == "disk" else 1

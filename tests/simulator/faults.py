@@ -213,6 +213,9 @@ def end_uncleanly(world, crashed, seconds, bad_disk=None):
 
     That is how a job ends when it loses a node. The other kernels keep what they have not synced.
     """
+    referee = world.referee
+    is_single = world.scenario.in_job and len(crashed) == 1 and world.calm and not world.spoiled
+    keeps_puts = is_single and (referee.keeps_puts or not referee.amnesia)
     over = world.trouble(f"unclean end of {crashed} after {seconds:.2f} s, bad_disk={bad_disk}")
     machines = list(dict.fromkeys(map(world.machine, crashed)))
     pairs = [(a, b) for a, b in product(_machines(world), repeat=2) if {a, b} & {*machines}]
@@ -220,6 +223,8 @@ def end_uncleanly(world, crashed, seconds, bad_disk=None):
     _end_processes(world, machines)
     sleep(seconds)
     _end_generation(world, spare_ranks=False, has_power=True)
+    referee.keeps_puts = keeps_puts
+    world.faults += ["single"] * keeps_puts
     world.network.mend(pairs)
     if bad_disk:
         _spoil(world, *bad_disk)
@@ -289,6 +294,7 @@ def _generation(world):
 
 def _end_generation(world, spare_ranks, has_power=False):
     world.referee.amnesia.add(generation := _generation(world))
+    world.referee.keeps_puts = False
     if not world.scenario.durable:
         world.fenced = generation
     for name, broker in world.brokers.items():

@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 
 from gridlink.wire import messages as m
+from gridlink.wire.lines import BLOCK
 from tests.simulator.clock import Breach
 from tests.simulator.scenario import OUTPUT
 
@@ -36,12 +37,18 @@ class LineThread:
         self._passed, self._rest, self._message = deque(), b"", None
         self.line = broker.lines.open(taken, self._pass)
         self.line.thread = self
+        if broker._world.scenario.in_job:
+            broker.line_threads.append(self)
         end.arrived = self._wake
 
     def _wake(self):
         if self._random:
             self._broker.late_readers[self] = None
         self._broker.natively(0.004 * self._random.random() ** 3 if self._random else 0, self.read)
+
+    @property
+    def is_open(self):
+        return not self._peer.closed
 
     def read(self):
         self._broker.late_readers.pop(self, None)
@@ -67,6 +74,8 @@ class LineThread:
     def feed(self, received):
         for answer in messages_in(self.line.native.feed(received)):
             self._peer.send(answer)
+        if self.line.native.is_shut:
+            self._broker.later(0, self._peer.close)
         self._broker.rouse()
 
     def _pass(self, found):
@@ -80,3 +89,47 @@ class LineThread:
         if not self._peer.closed:
             self._peer.deliver(*found)
             self.line.native.handled += 1
+
+
+class WriterThread:
+    """It takes its time over each record, and a kill may come in the middle of one."""
+
+    def __init__(self, broker):
+        self._broker, self._files = broker, broker.disk.puts
+        self.writer = broker.lines.writer(partial(broker.later, 0))
+        self._file, self._end, self._is_awake = None, 0, False
+
+    def wake(self):
+        if not self._is_awake and self.writer.peek():
+            self._is_awake, disk = True, self._broker.disk
+            seconds = 0.002 * self._broker._random.random() ** 3
+            seconds += 0.1 * (disk.stuck or self._files.stuck)
+            self._broker.natively(seconds, self._step)
+
+    def _step(self):
+        self._is_awake, broker = False, self._broker
+        if (job := self.writer.peek()) and not (broker.disk.stuck or self._files.stuck):
+            self.writer.finish(bool(self.writer.progress()[2]) or not self._write(*job))
+            broker.line_threads = [each for each in broker.line_threads if each.is_open]
+            for thread in broker.line_threads:
+                thread.feed(b"")
+        broker.rouse()
+
+    def cut_short(self):
+        if (job := self.writer.peek()) and not self.writer.progress()[2]:
+            self._write(*job)
+
+    def _write(self, file, head, piece):
+        if file >= 0:
+            self._file, self._end = file, 0
+        if not head:
+            return True
+        at, self._end = self._end, self._end + -(-(len(head) + len(piece)) // BLOCK) * BLOCK
+        try:
+            self._files.write_at(self._file, at, head + piece)
+        except OSError:
+            return False
+        (_, component, rank), (_, output, time, *_) = msgspec.msgpack.decode(head[_HEADER.size :])
+        if output == OUTPUT:
+            self._broker.logged.add((component, rank, time))
+        return True

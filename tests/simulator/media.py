@@ -62,6 +62,10 @@ class Disk:
     def horizons(self):
         return _Beside(self)
 
+    @cached_property
+    def puts(self):
+        return _PutFiles(self)
+
     def files(self):
         found = {}
         for (shard, number), content in self.content.items():
@@ -161,8 +165,8 @@ class Disk:
         return b"".join(each[n * size : (n + 1) * size] for n, each in enumerate(sources))[:length]
 
     def become(self, state):
-        if "horizons" in vars(self):
-            self.horizons.become(state)
+        for name in sorted({"horizons", "puts"} & vars(self).keys()):
+            getattr(self, name).become(state)
         if state == "corrupt":
             for name, content in self.content.items():
                 if content and self._random.random() < 0.6:
@@ -186,6 +190,37 @@ class _Beside(Disk):
     def __init__(self, disk):
         super().__init__(disk._random)
         self._disk = disk
+
+
+class _PutFiles(_Beside):
+    """Nothing in them is ever synced, and neither are their names."""
+
+    block = 512
+
+    def __init__(self, disk):
+        super().__init__(disk)
+        self._names = []
+        """By descriptor."""
+        self.reused = 0
+
+    def open(self, shard, number, spent):
+        self._may_fail()
+        if spent is not None and (shard, spent) not in self.content:
+            raise FileNotFoundError(errno.ENOENT, "No such file")
+        old = self.content.pop((shard, spent), None)
+        self.content[shard, number], self._synced[shard, number] = old or b"", old
+        self.reused += spent is not None
+        self._names.append((shard, number))
+        return SimpleNamespace(descriptor=len(self._names) - 1)
+
+    def write_at(self, descriptor, at, record):
+        self._may_fail()
+        if len(record) > self.free():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        if self.tearing:
+            record = record[: self._random.randint(0, len(record))]
+        if (old := self.content.get(name := self._names[descriptor])) is not None:
+            self.content[name] = old[:at].ljust(at, b"\0") + record + old[at + len(record) :]
 
 
 class Store:

@@ -53,6 +53,8 @@ class Referee:
         self.amnesia = set()
         """The generations in which all brokers may have died, until a later one begins."""
         self.has_forgotten = False
+        self.keeps_puts = False
+        """Whether each of those generations ended in a job, with one machine's crash."""
         self.certain = defaultdict(set)
         """The reads that were made, and that no power cut may have taken."""
         self._readers_of = defaultdict(dict)
@@ -215,12 +217,12 @@ class Referee:
     def _forget(self, generation):
         """What nothing final rests on, and was only in memory, may be put again and differ."""
         self.amnesia = {ended for ended in self.amnesia if ended >= generation}
-        self.has_forgotten = True
+        self.has_forgotten |= not self.keeps_puts
         if not self._syncs:
             self._reads_fence = generation
             self.certain.clear()
             self._readers_of.clear()
-        if self._durable:
+        if self._durable or self.keeps_puts:
             return
         self._fence, self._bits = generation, {}
         self._built_on.clear()

@@ -72,6 +72,7 @@ class Scenario:
     pace: float = 0.1
     """The mean time that a rank computes in a step."""
     one_machine: bool = False
+    in_job: bool = False
     fixed_ports: bool = False
     builds_ahead: bool = False
     as_if_large: bool = False

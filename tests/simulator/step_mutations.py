@@ -143,7 +143,7 @@ def seal_takes_commits_and_then_closes(real, near, rank):
 
 
 @around(Joiner, "__init__")
-def newcomer_merges(real, joiner, context, placement, store, old, seeded, made):
+def newcomer_merges(real, joiner, context, placement, store, old, seeded, *more):
     def merged(state):
         for component, rank, member in state.everyone():
             if own := old and old.member(component, rank):
@@ -152,7 +152,7 @@ def newcomer_merges(real, joiner, context, placement, store, old, seeded, made):
                         member.streams[name] = stream
         seeded(state)
 
-    real(joiner, context, placement, store, old, merged, made)
+    real(joiner, context, placement, store, old, merged, *more)
 
 
 @around(NativeSystem, "reading")

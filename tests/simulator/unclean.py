@@ -28,6 +28,7 @@ def simulate(seed, trace=None, harsh=False, dense=False):
     }
     scenario.run = replace(scenario.run, components=components, durability="auto", lost=60.0)
     scenario.traces, scenario.one_machine, scenario.differing = True, False, True
+    scenario.in_job = seed % 2 == 1
     for name in components:
         tracing.give(scenario, name, random.choice(["fail", "fail", "prevent", "accept"]))
     world = tracing.world_of(scenario, seed, trace)

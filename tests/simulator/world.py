@@ -30,14 +30,18 @@ _plays = count(1)
 
 
 class World:
+    is_always_in_job = False
+
     def __init__(self, scenario, seed, trace=None, model=Rank):
+        if self.is_always_in_job:
+            scenario.in_job = scenario.traces = True
         self._model = model
         self.scenario, self.random, self.trace = scenario, Random(seed), trace
         self.clock = Clock()
         self.network = Network(self.clock, self.random, scenario.hiccups)
         self.names = [f"b{number}" for number in range(scenario.brokers)]
         self.folder = Folder(RunManifest(run=scenario.run, local=list(self.names)))
-        self.referee = Referee(scenario, lambda *piece: audit.copies(self.lives, *piece))
+        self.referee = Referee(scenario, self._copies)
         self.keys, self.disks, self.brokers, self.ranks = {}, {}, {}, {}
         self.lives = []
         """Of all brokers, ended or not."""
@@ -66,6 +70,13 @@ class World:
         if trace:
             trace(str(scenario))
             self.network.taps.append(self._show)
+
+    def _copies(self, *piece):
+        """In a job, a copy counts only once it would outlive its process."""
+        copies, scenario = audit.copies(self.lives, *piece), self.scenario
+        if scenario.in_job and not scenario.run.recovers_together:
+            return min(copies, audit.written(self.lives, *piece))
+        return copies
 
     def play(self, script):
         """Run the script as the operator. Only a broker starts the collector, so replays agree."""

@@ -42,6 +42,7 @@ from gridlink.wire.env import Peer, Pool
 from gridlink.wire.folder import FORMAT, BrokerInfo, RunFolder, local_address, scheduler_job
 from gridlink.wire.identity import Identity
 from gridlink.wire.inbox import Inbox
+from gridlink.wire.lines import Writer
 from gridlink.wire.messages import PROTOCOL, Hello, Message
 from gridlink.wire.shared_memory import SharedMemory
 
@@ -201,6 +202,7 @@ class Server:
             marks,
             time.process_time,
             kept=self._kept,
+            puts=self._disk.put_files(),
             old_digests=self._disk.beside(".digests"),
             free_memory=lambda: free_memory() / max(1, len(self._manifest.local)),
         )
@@ -293,6 +295,9 @@ class Server:
         except Exception:
             log.exception("cannot act on the courier's news")
             self.poller.soon(self._hear_courier)
+
+    def writer(self) -> Writer:
+        return self.line_threads.writer()
 
     def redeliver(self, peer: Any, message: Message, body: Body | None) -> None:
         try:

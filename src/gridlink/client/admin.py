@@ -343,7 +343,12 @@ def plan(folder: RunFolder, timeout: float = 10) -> PlanReport:
         for shard, footprint in footprints.items():
             ranks = view.components[component].shards.get(shard, 0)
             worst = worst_disk(
-                view.specs[component], ranks, footprint.piece_bytes, fed, most_cuts(view.spec)
+                view.specs[component],
+                ranks,
+                footprint.piece_bytes,
+                fed,
+                most_cuts(view.spec),
+                logs_puts=view.placements[shard].logs_puts,
             )
             for holder in view.placements[shard].holders:
                 report.storage[holder.name] = report.storage.get(holder.name, 0) + worst

@@ -138,11 +138,12 @@ class MissingMachines:
         """A silent broker may go on acknowledging puts, unless its shard's other holder has ended.
 
         So its shards must have been copied elsewhere, or have every put on its disk for good.
+        Logged puts are also with the kernel of the holder that has ended, unless that crashed too.
         """
 
         def is_final_on_disk(placement: Placement) -> bool:
             has_ended = (self._brokers.gone(h) or h.life in ended for h in placement.complete)
-            return is_overdue and placement.synced and any(has_ended)
+            return is_overdue and placement.needs_both_disks and any(has_ended)
 
         is_dead = card.life in ended
         return is_dead or can_replace(self._view, self._brokers, card.name, is_final_on_disk)

@@ -22,8 +22,11 @@ def worst_by_shard(
         spec, ranks = view.specs[name], view.components[name].shards
         fed = [coupling for coupling in readers if coupling.producer == name]
         for shard, footprint in view.footprints.get(name, {}).items() if spec.outputs else ():
-            sizes = footprint.piece_bytes
-            worst[shard] += worst_disk(spec, ranks.get(shard, 0), sizes, fed, cuts, tight=True)
+            sizes, placement = footprint.piece_bytes, view.placements.get(shard)
+            logs_puts = placement is not None and placement.logs_puts
+            worst[shard] += worst_disk(
+                spec, ranks.get(shard, 0), sizes, fed, cuts, tight=True, logs_puts=logs_puts
+            )
     return worst
 
 
@@ -86,7 +89,10 @@ class Room:
         need, placements = self._need(shards), self._view.placements
         if need <= self.size(machine):
             return True
-        written = any(placements[shard].durable or shard in self._checkpointing for shard in shards)
+        written = any(
+            placements[shard].durable or placements[shard].logs_puts or shard in self._checkpointing
+            for shard in shards
+        )
         return not written and need <= self._view.spec.memory
 
     def _is_home(self, machine: str, shard: str) -> bool:

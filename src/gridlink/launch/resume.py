@@ -22,7 +22,7 @@ from gridlink.launch.upgrade.folder import convert
 from gridlink.plan.second_order_maps import refuse_maps_for_gradients
 from gridlink.util import module_cache_writer
 from gridlink.util.mounts import mounts_of
-from gridlink.wire.folder import RunFolder, RunManifest, scheduler_job
+from gridlink.wire.folder import RunFolder, RunManifest
 
 log = logging.getLogger(__name__)
 
@@ -104,16 +104,6 @@ def refuse_unchecked(run: RunSpec, folder: RunFolder) -> None:
     """For a broker that is started by hand on a whole run's folder, with no `carry_over`."""
     if has_store(folder):
         refuse_earlier_carryovers(run, folder)
-
-
-def tell_of_syncing(run: RunSpec) -> None:
-    """For a run on several machines, whose user may expect the speed of copies in memory."""
-    if scheduler_job() and run.durability != "disk" and not run.recovers_together:
-        log.info(
-            "Each put is synced to disk, since one machine's failure can end the whole job. "
-            'storage.recover = "together" is faster, but a failure then loses the puts since the '
-            "last cut."
-        )
 
 
 def refuse_memory_only(run: RunSpec) -> None:

@@ -3,6 +3,9 @@
 BLOCK = 4096
 PREALLOCATED = 256 << 10
 """The most zeros that are written ahead of a log's end."""
+STEPS_A_FILE, MOST_FULL_FILES = 4, 10
+"""Of a log of puts. With more files than that, the disks are behind, and puts wait for them."""
+LOGGED_STEPS = STEPS_A_FILE * (MOST_FULL_FILES + 2)
 _LEAST_SLACK, _MOST_SLACK, _SLACK_STEPS = 1 << 20, 32 << 20, 16
 _LONGEST_LOG = 256 << 20
 

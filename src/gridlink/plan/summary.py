@@ -9,7 +9,7 @@ from msgspec import Struct
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import ComponentSpec, OutputSpec, RunSpec
 from gridlink.config.times.periods import Interval, count_due, longest, most_periods
-from gridlink.plan.disk_use import most_on_disk, slack
+from gridlink.plan.disk_use import BLOCK, LOGGED_STEPS, most_on_disk, slack
 from gridlink.plan.field_groups import planes_of, totals, width_of
 from gridlink.plan.path_choice import value_bytes
 from gridlink.plan.schedule import ShardSchedule
@@ -120,6 +120,7 @@ def worst_disk(
     readers: Iterable[Coupling],
     cuts: int = 0,
     tight: bool = False,
+    logs_puts: bool = False,
 ) -> int:
     """As `worst_storage`, with what the log of those `ranks` adds to it on a disk.
 
@@ -136,7 +137,8 @@ def worst_disk(
     snapshot = ranks * (_RANK_ENTRY + blobs * _BLOB_ENTRY + digests * _DIGEST)
     step = worst_storage(spec.outputs, piece_bytes, [])
     kept = worst_storage(spec.outputs, piece_bytes, readers, cuts, interval)
-    return most_on_disk(kept, snapshot, 0 if tight else slack(step))
+    logged = LOGGED_STEPS * (sum(piece_bytes.values()) + ranks * len(piece_bytes) * BLOCK)
+    return most_on_disk(kept, snapshot, 0 if tight else slack(step)) + logs_puts * logged
 
 
 def _shared(kept: Iterable[tuple[Coupling, int]]) -> int:

@@ -11,18 +11,30 @@
 #include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
 
 #include "../regrid/digest.h"
 #include "cipher.h"
 #include "frame.h"
+#include "mapping.h"
 
-typedef enum { GRANTED, PASSED, ENDED } Kind;
+typedef enum { GRANTED, PASSED, ENDED, WRITTEN } Kind;
+
+/* A frame's body, which Python and a writer may both hold. */
+typedef struct { long holders; char *bytes; } Body;
+
+static Body *hold(Body *body) { return __atomic_add_fetch(&body->holders, 1, __ATOMIC_RELAXED), body; }
+
+static void release(Body *body) {
+    if (body && !__atomic_sub_fetch(&body->holders, 1, __ATOMIC_ACQ_REL)) free(body->bytes), free(body);
+}
 
 typedef struct Event {
     struct Event *next;
     Kind kind;
-    long source; /* the number of a line */
-    char *body;
+    long source; /* the number of a line or a writer */
+    Body *body;
     Header header;
     char text[];
 } Event;
@@ -59,12 +71,12 @@ static void *need(void *memory) {
     return memory;
 }
 
-static void free_body(PyObject *capsule) { free(PyCapsule_GetPointer(capsule, NULL)); }
+static void free_body(PyObject *capsule) { release(PyCapsule_GetPointer(capsule, NULL)); }
 
 /* The body becomes the array's only if all goes well. */
 static bool hand_over(Event *event, PyObject *events) {
     PyObject *owner = event->body ? PyCapsule_New(event->body, NULL, NULL) : NULL, *data = NULL;
-    if (owner) data = PyArray_SimpleNewFromData(1, &(npy_intp){event->header.size}, NPY_UINT8, event->body);
+    if (owner) data = PyArray_SimpleNewFromData(1, &(npy_intp){event->header.size}, NPY_UINT8, event->body->bytes);
     if (event->body && !data) return Py_XDECREF(owner), false;
     if (data) PyArray_SetBaseObject((PyArrayObject *)data, owner);
     PyObject *item = Py_BuildValue("ily#Ny#", event->kind, event->source, event->text, (Py_ssize_t)event->header.length,
@@ -90,7 +102,7 @@ static PyObject *take(Queue *self, PyObject *events) {
 }
 
 static void queue_free(Queue *self) {
-    for (Event *event; (event = self->first); free(event)) self->first = event->next, free(event->body);
+    for (Event *event; (event = self->first); free(event)) self->first = event->next, release(event->body);
     Py_TYPE(self)->tp_free(self);
 }
 
@@ -109,6 +121,8 @@ static PyTypeObject QueueType = {
 };
 
 #include "grants.h"
+typedef struct Line Line;
+#include "writer.h"
 #include "line.h"
 
 static PyMethodDef functions[] = {{"serve", serve, METH_O}, {NULL}};
@@ -117,6 +131,7 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_lines", NULL, -
 PyMODINIT_FUNC PyInit__lines(void) {
     import_array();
     PyObject *module = load_xxh3() ? PyModule_Create(&definition) : NULL;
-    bool made = module && !PyModule_AddType(module, &QueueType);
+    bool made = module && !PyModule_AddType(module, &QueueType) && !PyModule_AddType(module, &WriterType);
+    made = made && !PyModule_AddIntMacro(module, BLOCK);
     return made && !PyModule_AddType(module, &LineType) ? module : NULL;
 }

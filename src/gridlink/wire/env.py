@@ -7,7 +7,7 @@ from gridlink.wire.body import Body
 from gridlink.wire.courier.core import Courier, Lane
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.inbox import Inbox
-from gridlink.wire.lines import Line, Lines, Taken
+from gridlink.wire.lines import Line, Lines, Taken, Writer
 from gridlink.wire.messages import Message
 from gridlink.wire.segment import Segment
 
@@ -81,6 +81,9 @@ class Env(Protocol):
         failed: Callable[[Exception], None],
     ) -> None:
         """Run a job that blocks or takes long on another thread, and call back on this one."""
+
+    def writer(self) -> Writer:
+        """One that is running. Raises OSError if it can have no thread."""
 
     def redeliver(self, peer: Peer, message: Message, body: Body | None) -> None:
         """Receive a message again, at once. If it is at fault, only its connection is closed."""

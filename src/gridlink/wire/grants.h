@@ -11,7 +11,7 @@ typedef struct {
     long round, untaken; /* how many calls it has put into the queue, in which of its rounds */
 } Grant;
 
-typedef struct { int64_t time; Span digest, ticket; } Call;
+typedef struct { int64_t time, slot, size; Span digest, ticket; } Call; /* Only a `WritePut` has that slot and size. */
 typedef struct { size_t size; char frame[LONGEST_ANSWER]; } Answer;
 
 /* Steps over one value, or the head of an array. Gives its number or length, or -1 for any other kind. */
@@ -35,9 +35,11 @@ static bool matches(const Grant *grant, const Event *frame, Call *call) {
     if (!begins_with(at, end - 1, grant->start)) return false;
     at += grant->start.size;
     *call = (Call){skip(&at, end), .ticket = {frame->text}};
-    while (at < end) {
+    for (int field = 0; at < end; field++) {
         call->ticket = (Span){at, end - at};
-        if (skip(&at, end) < 0) return false;
+        const int64_t number = skip(&at, end);
+        if (number < 0) return false;
+        if (field < 2) *(field ? &call->size : &call->slot) = number;
         if (begins_with(call->ticket.data, at - DIGEST, (Span){"\xc4\x10", 2})) call->digest = (Span){at - DIGEST, DIGEST};
     }
     const char *ticket = call->ticket.data, *digest = call->digest.data;

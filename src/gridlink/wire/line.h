@@ -11,7 +11,7 @@ static void append(Bytes *bytes, const void *more, size_t size) {
     bytes->size += size;
 }
 
-typedef struct {
+struct Line {
     PyObject_HEAD
     Queue *queue;
     Cipher *cipher;
@@ -27,7 +27,11 @@ typedef struct {
     pthread_mutex_t sending;
     Bytes said; /* while it has no socket */
     int socket, epoll, awaited, error;
-} Line;
+    bool is_shut;
+    Writer *writer;   /* if its puts are written before they are answered */
+    PyObject *author; /* the bytes that begin their records */
+    Windows *segment; /* which has the pieces, unless they are the frames' bodies. The writer keeps it alive */
+};
 
 #define EACH_GRANT(grant, line) \
     for (Grant *grant = (Grant *)line->grants.data; (char *)grant - line->grants.data < (ptrdiff_t)line->grants.size; grant++)
@@ -44,9 +48,32 @@ static void say(Line *self, const char *bytes, size_t size) {
     pthread_mutex_unlock(&self->sending);
 }
 
+/* The rank then attaches anew. */
+static void shut(Line *self) {
+    pthread_mutex_lock(&self->sending);
+    if (self->socket >= 0) shutdown(self->socket, SHUT_WR);
+    self->is_shut = true;
+    pthread_mutex_unlock(&self->sending);
+}
+
+/* NULL if Python has yet to map it. */
+static const char *slot_of(const Line *self, const Call *call) {
+    const int k = window_of(self->segment, call->slot, call->size);
+    return k < 0 ? NULL : self->segment->window[k].memory + (call->slot - end_of(self->segment, k));
+}
+
+static Job *record_of(Line *self, const Call *call) {
+    const Event *frame = self->frame;
+    const Span author = {PyBytes_AS_STRING(self->author), PyBytes_GET_SIZE(self->author)};
+    Job *job = new_record(author, (Span){frame->text, frame->header.length}, frame->body ? frame->header.size : (size_t)call->size);
+    if (frame->body) job->body = hold(frame->body), job->piece = frame->body->bytes;
+    else job->piece = slot_of(self, call);
+    return job->line = self, job;
+}
+
 static Grant *find_grant(Line *self, Call *call) {
     if (self->passed > self->handled || (self->frame->body && self->queue->bytes > self->queue->room)) return NULL;
-    EACH_GRANT(grant, self) if (matches(grant, self->frame, call)) return grant;
+    EACH_GRANT(grant, self) if (matches(grant, self->frame, call)) return !self->segment || slot_of(self, call) ? grant : NULL;
     return NULL;
 }
 
@@ -61,6 +88,11 @@ static void land(Line *self) {
         grant->first += grant->stride, grant->last += grant->stride;
         grant->untaken = grant->round == queue->round ? grant->untaken + 1 : 1, grant->round = queue->round;
         if (grant->answer_start.size) make_answer(grant, &call, &answer);
+        if (self->writer && (self->frame->body || self->segment)) {
+            Job *job = record_of(self, &call);
+            job->answer = answer, answer.size = 0;
+            hand_to(self->writer, job);
+        }
     }
     push(queue, self->frame, grant ? GRANTED : PASSED, self->number);
     self->passed += !grant, self->frame = NULL;
@@ -78,8 +110,9 @@ static int next_part(Line *self) {
         *self->frame = (Event){.header = *header};
         self->part = TEXT, self->place = self->frame->text, self->lacking = header->length;
     } else if (self->part == TEXT && (header->size || memcmp(header->digest, (char[DIGEST]){0}, DIGEST))) {
-        char *body = self->frame->body = malloc(Py_MAX(header->size, 1));
+        char *body = malloc(Py_MAX(header->size, 1));
         if (!body) return ENOMEM;
+        *(self->frame->body = need(malloc(sizeof(Body)))) = (Body){1, body};
         if (header->size >= HUGE_BODY) madvise(body + -(uintptr_t)body % PAGE, header->size - PAGE, MADV_HUGEPAGE);
         self->part = BODY, self->place = body, self->lacking = header->size;
         xxh3.reset(self->hasher);
@@ -177,6 +210,16 @@ static PyObject *line_allow(Line *self, PyObject *parts) {
     Py_RETURN_NONE;
 }
 
+static PyObject *line_write_with(Line *self, PyObject *args) {
+    PyObject *writer, *author, *segment;
+    if (!PyArg_ParseTuple(args, "O!SO", &WriterType, &writer, &author, &segment)) return NULL;
+    if (self->writer) return PyErr_Format(PyExc_ValueError, "a line has one writer");
+    lock(self->queue);
+    self->writer = (Writer *)Py_NewRef(writer), self->author = Py_NewRef(author);
+    self->segment = segment == Py_None ? NULL : (Windows *)segment;
+    return unlock(self->queue, false), Py_NewRef(Py_None);
+}
+
 static PyObject *line_clear(Line *self, PyObject *unused) {
     lock(self->queue);
     EACH_GRANT(grant, self) Py_DECREF(grant->parts);
@@ -198,7 +241,8 @@ static PyObject *line_new(PyTypeObject *type, PyObject *args, PyObject *keywords
 
 static void line_free(Line *self) {
     Py_DECREF(line_clear(self, NULL));
-    if (self->frame) free(self->frame->body);
+    if (self->writer) forget_line(self->writer, self), Py_DECREF(self->writer), Py_DECREF(self->author);
+    if (self->frame) release(self->frame->body);
     free(self->frame), free(self->grants.data), free(self->said.data), xxh3.free(self->hasher);
     Py_DECREF(self->queue);
     Py_TYPE(self)->tp_free(self);
@@ -211,9 +255,11 @@ static PyTypeObject LineType = {
                                   {"feed", (PyCFunction)line_feed, METH_O},
                                   {"send", (PyCFunction)line_send, METH_O},
                                   {"allow", (PyCFunction)line_allow, METH_VARARGS},
+                                  {"write_with", (PyCFunction)line_write_with, METH_VARARGS},
                                   {"clear", (PyCFunction)line_clear, METH_NOARGS},
                                   {NULL}},
     .tp_members = (PyMemberDef[]){{"error", T_INT, offsetof(Line, error), READONLY},
+                                  {"is_shut", T_BOOL, offsetof(Line, is_shut), READONLY},
                                   {"handled", T_LONG, offsetof(Line, handled), 0},
                                   {NULL}},
 };

@@ -8,7 +8,7 @@ from select import epoll
 
 from gridlink.broker.net.poller import Poller
 from gridlink.wire._lines import serve
-from gridlink.wire.lines import Lines
+from gridlink.wire.lines import Lines, Writer
 
 
 class LineThreads:
@@ -18,6 +18,12 @@ class LineThreads:
         self._readers, self._lent = [epoll() for _ in range(max(1, poller.threads))], 0
         poller.begin_turn.append(self.lines.take_in)
         poller.add_bell(bell)
+        self._soon = poller.soon
+
+    def writer(self) -> Writer:
+        writer = self.lines.writer(self._soon)
+        _start("puts", writer.serve)
+        return writer
 
     def reader(self) -> int:
         """The epoll for one more line."""

@@ -12,6 +12,7 @@ from msgspec import Struct, msgpack
 
 from gridlink.broker.disk import Disk
 from gridlink.broker.state.shard_state import ShardState
+from gridlink.broker.storage.put_log import LoggedPut
 from gridlink.upgrade.digests import Digests
 from gridlink.wire.block_records import pack, unpack
 from gridlink.wire.env import Env, Timer
@@ -41,6 +42,8 @@ class StoredHorizons(Struct):
     horizons: Horizons | None = None
     digests: Digests | None = None
     """What an earlier release kept instead."""
+    puts: list[LoggedPut] = []
+    """Those in its log of puts, without their pieces."""
 
 
 class HorizonLog:

@@ -1,6 +1,7 @@
 """A broker's data folder. It is changed only while it is its run's, and no heir has taken it."""
 
 import errno
+import os
 import threading
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
@@ -9,10 +10,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gridlink.broker.disk import Chunk, FolderDisk
+from gridlink.broker.storage.put_log import PutFiles
 from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import heirs, stamp
+from gridlink.wire.body import SharedFile
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import Identity
 
@@ -44,6 +47,9 @@ class OwnDisk(FolderDisk):
     def beside(self, suffix: str) -> FolderDisk:
         """The same folder, for files of another kind."""
         return _Beside(self, suffix)
+
+    def put_files(self) -> PutFiles:
+        return _PutFiles(self, ".puts")
 
     def write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
         if not offset:  # An append goes to a file that is open, and so can reach no other disk.
@@ -122,3 +128,16 @@ class _Beside(FolderDisk):
         self._own.require_own()
         super().remove(shard, numbers)
         sync_folder(self._path)
+
+
+class _PutFiles(_Beside):
+    def open(self, shard: str, number: int, spent: int | None) -> SharedFile:
+        self._own.require_own()
+        path, flags = self._file(shard, number), os.O_CREAT | os.O_EXCL
+        with self._watched():
+            if spent is not None:
+                self._file(shard, spent).rename(path)
+                flags = 0
+            file = SharedFile(os.open(path, os.O_WRONLY | flags, 0o600))
+        self._own.require_no_heir()
+        return file

@@ -23,7 +23,7 @@ from gridlink.util.full_disk import FULL
 from gridlink.util.own_files import PRIVATE
 from gridlink.wire import heirs
 
-_APPENDED = ".shard", ".horizons", ".digests"
+_APPENDED = ".shard", ".horizons", ".puts", ".digests"
 _ABANDONED = ".abandoned"
 _NO_MODES = errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS
 """What a file system that keeps no modes may answer."""

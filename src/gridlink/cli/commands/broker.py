@@ -81,7 +81,6 @@ def command(
         parse_share,
         stand_by,
     )
-    from gridlink.launch.resume import tell_of_syncing
     from gridlink.launch.supervision import chain
     from gridlink.plan.vectors_and_totals import why_no_shares
     from gridlink.util.logs import log_as_broker
@@ -114,8 +113,6 @@ def command(
     config = broker_setup.settle(run, place, config, addresses, token_file, bool(machine))
     if keep_old_grid:
         accept_old_grids(place)
-    if config.seed is not None:
-        tell_of_syncing(run)
 
     def run_share() -> int:
         own = stand_by(run, place, config, unused, length) if share == SPARE else (config, False)

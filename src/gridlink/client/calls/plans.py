@@ -70,7 +70,8 @@ class Plans:
             return self.forget()
         if session.calls or session.fatal or session.has_aborted or session.vouching.owed:
             return
-        if session.poller.backlogs or not rank.far.channel.is_between_frames():
+        wires = rank.answering
+        if session.poller.backlogs or not all(wire.channel.is_between_frames() for wire in wires):
             return
         for put in self.puts.values():
             put.renew()
@@ -78,7 +79,7 @@ class Plans:
             get.renew()
         rank.gets = tuple(self.gets.values())
         # Packets wait in their sockets. So does what a known consumer says, until Python looks.
-        unwatched = {rank.far.connection}, session.lanes, self._callers
+        unwatched = {wire.connection for wire in rank.answering}, session.lanes, self._callers
         rank.others = session.poller.descriptors(*unwatched)
         rank.ticket = session.ticket
         rank.commits, rank.taken, rank.freed = rank.segment.counts
@@ -96,7 +97,7 @@ class Plans:
             return
         for plan in used:
             plan.take_in()
-        for wire in rank.far, rank.near, *(lane for plan in used for lane in plan.wires):
+        for wire in *rank.answering, rank.near, *(lane for plan in used for lane in plan.wires):
             wire.hand_back()
         for plan in used:
             if isinstance(plan, PutPlan):

@@ -68,6 +68,8 @@ class PutPlan(_calls.Put):
         put = session.addressed(m.Put(output, 0, extent=self.extent, commits=True))
         self.put = template(put, "time", "slot", "size", "digest", "rows", "ticket")
         self.stored = template(m.Stored(0), "ticket")
+        write = session.addressed(m.WritePut(output, 0, 0, 0, b""))
+        self.write_put = template(write, "time", "slot", "size", "digest", "ticket")
         self.doorbell = template(session.addressed(m.Committed()))
         self.least_in_file, self.least_judged = m.ANY, SEND_FROM_FILE
         if far.channel.SENDS_FILES:
@@ -94,7 +96,7 @@ class PutPlan(_calls.Put):
         flow.repeatable = self.unreturned if self.unreturned >= 0 else None
         if self.slot >= 0:
             put = segment.adopt(self.slot, self._layout.size, self.extent, self.record_size)
-            self._adopted = flow.adopt(put, self.sizes)
+            self._adopted = flow.adopt(put, self.sizes, self.is_stored)
         if self.is_cut_off:
             self.rank.session.end_attachment()
         self.unreturned = self.slot = -1

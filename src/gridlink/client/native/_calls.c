@@ -64,7 +64,7 @@ static PyTypeObject TimesType = {TYPE("Times", F(in_calls), F(waited), F(ended),
 #undef Self
 
 #define Self Rank
-static PyTypeObject RankType = {TYPE("Rank", F(turns), F(times), F(near), F(far), F(words), F(others), F(homes), F(system),
+static PyTypeObject RankType = {TYPE("Rank", F(turns), F(times), F(near), F(far), F(write_line), F(words), F(others), F(homes), F(system),
                                      F(gets), F(expect_reads), F(expected_for),
                                      F(ticket), F(commits), F(taken), F(freed), F(commits_word), F(freed_word),
                                      F(throttled_word), F(pinned_word), F(ring_from_word), F(awaited_word),
@@ -82,9 +82,9 @@ static PyTypeObject WireType = {
 #define Self Put
 static PyTypeObject PutType = {
     TYPE("Put", F(rank), F(names), F(write), F(program), F(form), F(rows), F(lanes), F(spares), F(prepared), F(file), F(put),
-         F(stored), F(doorbell), F(sizes), F(time), F(period), F(until), F(held_from), F(credit_word), F(extent),
+         F(stored), F(write_put), F(doorbell), F(sizes), F(time), F(period), F(until), F(held_from), F(credit_word), F(extent),
          F(descriptor), F(least_in_file), F(least_judged), F(unreturned), F(slot), F(record_size), F(patience), F(began), F(is_used),
-         F(is_cut_off)),
+         F(is_stored), F(is_cut_off)),
     .tp_as_mapping = &(PyMappingMethods){.mp_subscript = (binaryfunc)native_put},
 };
 #undef Self

@@ -50,6 +50,8 @@ class Rank:
     times: Times
     near: Wire
     far: Wire
+    write_line: Wire | None
+    """By which near is asked to write each put, if the shard logs them."""
     others: tuple[Any, ...]
     """The descriptors on which anything that comes is news for Python."""
     system: object | None
@@ -94,6 +96,7 @@ class Put:
     """Before it sends a piece of this size, it calls `judge_link`."""
     put: _Template
     stored: _Template
+    write_put: _Template
     doorbell: _Template
     time: int
     """The put that it is ready for, or -1."""
@@ -112,6 +115,8 @@ class Put:
     record_size: int
     sizes: list[int]
     began: float
+    is_stored: bool
+    """Far has answered the put in flight, and near has been asked to write it."""
     is_cut_off: bool
     """The far holder has answered, but near could not be given the put."""
     def __getitem__(self, call: tuple[Any, Any], /) -> bool | None: ...

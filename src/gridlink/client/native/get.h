@@ -267,7 +267,7 @@ static bool fetch(Get *get, Read *read, PyObject *out, PyObject *keep) {
 
     /* 5. Wait for far's confirmation, and let the model's own code refuse the frame. */
     const double built = now(rank);
-    const bool is_confirmed = is_expected(get) ? has_no_news(rank) : await_answer(rank, get->okay, deadline);
+    const bool is_confirmed = is_expected(get) ? has_no_news(rank) : await_answer(rank, rank->far, get->okay, deadline);
     rank->times->waited += Py_MAX(now(rank) - built, 0);
     if (!is_confirmed) return false;
     if (!read->into && (out != Py_None || keep != get->unchanged)) {

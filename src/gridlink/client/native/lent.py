@@ -57,6 +57,10 @@ class Rank(_calls.Rank):
         expect = session.addressed(m.ExpectReads([], 0, []))
         self.expect_reads = template(expect, "inputs", "time", "times")
         self.expected_for = m.EXPECTED_FOR
+        line = session.write_line
+        self.write_line = written = Wire(line) if line and not line.closed else None
+        self.answering = (self.far, written) if written else (self.far,)
+        """The wires that the plans read themselves."""
         self.words, self.homes = self.segment.word_array(), self.segment.allocator.homes
         self.commits_word, self.freed_word = layout.COMMITS, layout.FREED
         self.throttled_word, self.pinned_word = layout.THROTTLED, layout.PINNED

@@ -10,11 +10,11 @@ typedef struct {
     PyObject_HEAD
     Rank *rank;
     PyObject *names, *write, *program, *form, *rows, *lanes, *spares, *prepared, *file;
-    PyObject *put, *stored, *doorbell, *sizes;
+    PyObject *put, *stored, *write_put, *doorbell, *sizes;
     Number time, period, until, held_from, credit_word, extent, descriptor, least_in_file, least_judged;
     Number unreturned, slot, record_size;
     double patience, began;
-    char is_used, is_cut_off;
+    char is_used, is_stored, is_cut_off;
 } Put;
 
 static size_t count_rows(const Put *put) { return PyBytes_GET_SIZE(put->rows) / sizeof(Rows); }
@@ -99,7 +99,7 @@ static PyObject *queue_piece(Put *put, PyObject *slot, size_t size, const char *
                                                      : view_of(piece, PyArray_BYTES((PyArrayObject *)piece), size);
     if (!head || !body || !queue(rank->far, head, body)) return NULL;
     memcpy(PyArray_BYTES(record), text, put->record_size = end - text);
-    put->is_used = true, put->unreturned = put->time, put->slot = at, rank->taken++, rank->ticket++;
+    put->is_used = true, put->is_stored = false, put->unreturned = put->time, put->slot = at, rank->taken++, rank->ticket++;
     return PyList_SetSlice(put->spares, last, last + 1, NULL) ? NULL : Py_NewRef(body);
 }
 
@@ -126,6 +126,21 @@ static PyObject *pack(Put *put, PyObject *piece, size_t piece_size, const char *
         if (!packet || PyList_Append(packets, packet)) return NULL;
     }
     return Py_XNewRef(packets);
+}
+
+/* As `Session._stored`. The fields that vary are time, slot, size, digest and ticket. */
+static bool have_near_write(Put *put, size_t size, const char *digest, double deadline) {
+    Rank *rank = put->rank;
+    Wire *line = rank->write_line;
+    char frame[sizeof(Header) + room_for(put->write_put) + DIGEST], *at = frame + sizeof(Header);
+    const Number numbers[] = {put->time, put->slot, size};
+    for (int k = 0; k < 3; k++) at = add_number(add_part(at, put->write_put, k), numbers[k]);
+    at = mempcpy(mempcpy(add_part(at, put->write_put, 3), "\xc4\x10", 2), digest, DIGEST);
+    at = add_part(add_number(add_part(at, put->write_put, 4), rank->ticket), put->write_put, 5);
+    OWNED *head = head_of(frame, at, 0, NULL);
+    put->is_stored = head && queue(line, head, NULL);
+    put->is_cut_off = !put->is_stored;
+    return put->is_stored && flush(line) && await_answer(rank, line, put->stored, deadline);
 }
 
 /* Near finds a commit by itself, and says which it wants rung. But a put may return only while near lives,
@@ -182,7 +197,8 @@ static bool make_put(Put *put, PyObject *time, PyObject *fields) {
     if (!piece) return false;
     const double deadline = now(rank) + put->patience;
     OWNED *packets = send_piece(rank, deadline) ? pack(put, piece, size, digest) : NULL;
-    if (!packets || !await_answer(rank, put->stored, deadline)) return false;
+    if (!packets || !await_answer(rank, rank->far, put->stored, deadline)) return false;
+    if ((PyObject *)rank->write_line != Py_None && !have_near_write(put, size, digest, deadline)) return false;
 
     /* 5. Commit it. A handler that raises after that leaves the put to be repeated. */
     if (!commit(put)) return false;

@@ -24,7 +24,7 @@ typedef struct {
     PyObject_HEAD
     Turns *turns;
     Times *times;
-    Wire *near, *far;
+    Wire *near, *far, *write_line;
     PyArrayObject *words;
     PyObject *others, *homes, *system, *gets, *expect_reads;
     Number ticket, answered, commits, taken, freed;

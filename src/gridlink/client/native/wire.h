@@ -184,12 +184,12 @@ static bool holds_nothing(Rank *rank, Wire *wire) {
     return wire->end += Py_MAX(count, 0), count < 0 && errno == EAGAIN;
 }
 
-/* Waits for the far holder's answer. It always looks at the other sockets too, which may have bad news. */
-static bool await_answer(Rank *rank, PyObject *template, double deadline) {
+/* Waits for a holder's answer. It always looks at the other sockets too, which may have bad news. */
+static bool await_answer(Rank *rank, Wire *wire, PyObject *template, double deadline) {
     Found found = NOT_YET;
-    while (found == NOT_YET && await_wires(rank, &rank->far, 1, POLLIN, deadline))
-        found = look_for(rank, rank->far, template, rank->ticket, false);
-    if (found == WHOLE) use_frame(rank->far), rank->answered = rank->ticket;
+    while (found == NOT_YET && await_wires(rank, &wire, 1, POLLIN, deadline))
+        found = look_for(rank, wire, template, rank->ticket, false);
+    if (found == WHOLE) use_frame(wire), rank->answered = rank->ticket;
     return found == WHOLE;
 }
 

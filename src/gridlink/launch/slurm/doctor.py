@@ -29,7 +29,7 @@ from gridlink.wire.shared_memory import SharedMemory
 
 _PORT_SECONDS = 10.0
 _MPI_SECONDS = 60.0
-_SLOW_SYNC = 0.5
+_SLOW_SYNC, _SLOW_WRITE = 0.5, 0.1
 _MEMORY = 32 << 20
 _WORLD = r"""
 #include <mpi.h>
@@ -192,6 +192,27 @@ def _disk(folder: RunFolder) -> Iterator[Finding]:
     text = f"A synced file takes {took * 1e3:.1f} ms on {node}, the slowest node."
     change = "Each checkpoint waits for several. Give --dir a folder on a faster file system."
     yield Finding("sync", text, change if took > _SLOW_SYNC else "", took)
+    try:
+        took = _time_unsynced_writes(folder.path / f"{node}.puts")
+    except OSError as error:
+        yield Finding("puts", f"{node} cannot write: {error.strerror}.", elsewhere)
+        return
+    text = f"Writing 1 MiB without a sync takes {took * 1e3:.1f} ms on {node}, the slowest node."
+    change = "Each put waits for two such writes. Give --dir a folder on a faster file system."
+    yield Finding("puts", text, change if took > _SLOW_WRITE else "", took)
+
+
+def _time_unsynced_writes(path: Path) -> float:
+    """As a holder logs puts. The look at the file's status may flush it, on NFS."""
+    times, piece = [], bytes(1 << 20)
+    with path.open("wb", buffering=0) as file:
+        for _ in range(9):
+            began = time.monotonic()
+            file.write(piece)
+            os.fstat(file.fileno())
+            times.append(time.monotonic() - began)
+    path.unlink()
+    return statistics.median(times)
 
 
 def _shared_memory() -> Finding:

@@ -22,6 +22,18 @@ class PutsSynced(Message):
     """A state on disk that is this new has those puts."""
 
 
+class Written(ToShard):
+    """From far: it has written the put of this entry, and all earlier ones, without a sync."""
+
+    number: int
+
+
+class PutsSaved(ToShard):
+    """From near to far: by component, rank and output, the first put that a disk may lack."""
+
+    before: list[tuple[str, int, str, int]]
+
+
 class Sync(ToShard):
     """From near to far, for the log. It changes nothing, but both holders then write the shard."""
 

@@ -1,0 +1,233 @@
+"""Each holder of a shard in a job writes a put to its log of puts before the put is answered.
+
+Far writes a usual put before it answers the rank. The rank then has near write it from its slot,
+and only then commits it. Native threads do both, on grants. A put that goes by the log is answered
+once both holders have told of their writes.
+
+Near has both holders sync the shard every dozen steps, in the background. The files that such a
+sync has covered are then spent. After an unclean end, the puts that are left are applied to the
+newest synced state.
+
+A holder whose write has failed closes the connection that the put came by. For the rest of the
+epoch, puts go by the log, and that holder syncs them.
+"""
+
+import logging
+import os
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
+
+from msgspec import msgpack
+
+from gridlink.broker.epoch import Handlers, ShardEpoch
+from gridlink.broker.replication.put_syncs import PutSyncs
+from gridlink.broker.replication.stall_notice import StallNotice
+from gridlink.broker.sessions import RankSession
+from gridlink.broker.state.blob import Blob, MemoryBudget
+from gridlink.broker.state.shard_state import ShardState
+from gridlink.broker.storage.put_log import Author, FileRing, LoggedPut, Origin, PutLog
+from gridlink.wire import messages as m
+from gridlink.wire.body import Buffer
+from gridlink.wire.env import Peer
+from gridlink.wire.lines import Grant, Line
+from gridlink.wire.records import Placement
+from gridlink.wire.shared_memory import SharedMemory
+
+log = logging.getLogger(__name__)
+
+STEPS_A_SYNC = 12
+
+
+def origin_of(placement: Placement, history: int) -> Origin:
+    """Of the puts of the shard's last active epoch."""
+    return dict(placement.jobs).get(placement.complete_in, 0), history, placement.complete_epoch
+
+
+class PutWrites:
+    """Either holder's writes in one epoch. Both disks have the epoch's first snapshot."""
+
+    def __init__(self, epoch: ShardEpoch, puts: PutLog) -> None:
+        self._epoch, self._writer = epoch, epoch.env.writer()
+        self._origin = origin_of(epoch.placement, len(epoch.state.rewinds))
+        self.files = FileRing(puts, self._writer, epoch.number)
+        self.began: float | None = None
+        """When the write that is under way was first seen."""
+        self.stall = StallNotice(epoch, lambda: self.began is not None)
+        self._finished, self._has_told = 0, False
+        self._unlogged = 0
+        """How many synced puts this disk has yet to write. A retry of one must wait for that."""
+        self.handlers: Handlers = {m.PutsSaved: self.free}
+
+    @property
+    def has_failed(self) -> bool:
+        return bool(self._writer.progress()[2])
+
+    def tick(self) -> None:
+        finished, is_busy, error = self._writer.progress()
+        if finished != self._finished or not is_busy:
+            self._finished, self.began = finished, None
+            self.stall.end()
+        elif self.began is None:
+            self.began = self._epoch.env.now()
+            self.stall.watch()
+        if not error:
+            self.files.tick()
+        elif not self._has_told:
+            self._has_told, cause = True, os.strerror(error)
+            log.error("cannot write %s's puts, and will sync them: %s", self._epoch.shard, cause)
+
+    def seal(self) -> None:
+        self._writer.close()
+
+    def free(self, _: object, saved: m.PutsSaved, __: None) -> None:
+        self.files.free({(name, rank, output): time for name, rank, output, time in saved.before})
+
+    def serve(self, line: Line, session: RankSession, segment: SharedMemory | None = None) -> None:
+        """The line's granted puts are written before they are answered. `files` must be told."""
+        line.write_with(self._writer, self._author(session.component, session.rank), segment)
+
+    def answer_once_written(
+        self, peer: Peer, session: RankSession, put: m.Put | m.WritePut, piece: Buffer
+    ) -> None:
+        def written() -> None:
+            if not self._epoch.sealed:
+                peer.close() if self.has_failed else peer.send(m.Stored(put.ticket))
+
+        self._add(session.component, session.rank, put, piece, written)
+
+    def write(self, entry: m.LogEntry, piece: Buffer | None, then: Callable[[], None]) -> None:
+        """For a put of the log. One that is synced, or not new, only awaits the earlier."""
+        epoch, put = self._epoch, entry.write
+        assert type(put) is m.Put
+
+        def written() -> None:
+            if not epoch.sealed:
+                must_sync = self.has_failed or (self._unlogged and not entry.sync)
+                epoch.store.append(epoch.state, then) if must_sync else then()
+
+        def synced() -> None:
+            self._unlogged -= 1
+
+        if entry.sync:
+            self._unlogged += 1
+            epoch.store.append(epoch.state, synced)
+        if piece is None or entry.sync:
+            return self._writer.after_earlier(written)
+        self._add(entry.component, entry.rank, put, piece, written)
+
+    def _add(
+        self, name: str, rank: int, put: m.Put | m.WritePut, piece: Buffer, then: Callable[[], None]
+    ) -> None:
+        self.files.note((name, rank, put.output), put.time)
+        self._writer.write(self._author(name, rank), msgpack.encode(put), piece, then)
+
+    def _author(self, component: str, rank: int) -> bytes:
+        return Author(self._origin, component, rank).encode()
+
+
+class NearWrites:
+    """Writes the slots that ranks ask for, and holds the answers to puts that come by the log."""
+
+    def __init__(self, epoch: ShardEpoch, writes: PutWrites, syncs: PutSyncs) -> None:
+        self._epoch, self._writes, self._syncs = epoch, writes, syncs
+        self._waiting: deque[tuple[int, Callable[[], None]]] = deque()
+        self._here = self._there = self._unsynced = 0
+        self._is_syncing = False
+        self._callers: dict[Peer, RankSession] = {}
+        self._lines: dict[Peer, Line] = {}
+        self.handlers: Handlers = {
+            m.Written: self._written_there,
+            m.WriteLine: self._open_line,
+            m.WritePut: self._write_put,
+        }
+
+    def after(self, entry: m.LogEntry, piece: Buffer | None, then: Callable[[], None]) -> None:
+        self._waiting.append((entry.number, then))
+        self._unsynced += 1
+        self._writes.write(entry, piece, partial(self._written_here, entry.number))
+
+    def tick(self) -> None:
+        if self._is_syncing or self._unsynced < STEPS_A_SYNC:
+            return
+        everyone = self._epoch.state.everyone()
+        outputs = [f"{name}.{output}" for name, _, each in everyone for output in each.streams]
+        if self._unsynced >= STEPS_A_SYNC * len(outputs):
+            self._unsynced, self._is_syncing = 0, True
+            self._syncs.after(dict.fromkeys(outputs, m.ANY), self._synced)
+
+    def closed(self, peer: Peer) -> None:
+        self._callers.pop(peer, None)
+        self._lines.pop(peer, None)
+
+    def seal(self) -> None:
+        for line in self._lines.values():
+            line.retire()
+
+    def _synced(self) -> None:
+        epoch, self._is_syncing = self._epoch, False
+        before = [
+            (name, rank, output, self._syncs.saved(name, rank, output))
+            for name, rank, member in epoch.state.everyone()
+            for output in member.streams
+        ]
+        saved = m.PutsSaved(epoch.shard, epoch.number, before)
+        epoch.context.peer(epoch.partner).send(saved)
+        self._writes.free(None, saved, None)
+
+    def _open_line(self, peer: Peer, call: m.WriteLine, _: None) -> None:
+        session = self._epoch.sessions.by_rank.get((call.component, call.rank))
+        is_current = session is not None and session.attachment == (call.life, call.attachment)
+        if session and is_current and not self._writes.has_failed:
+            self._callers[peer] = session
+        else:
+            peer.close()
+
+    def _write_put(self, peer: Peer, put: m.WritePut, _: None) -> None:
+        session = self._callers.get(peer)
+        if session is None or session.segment is None:
+            return peer.close()
+        memory, self._unsynced = session.segment.memory, self._unsynced + 1
+        self._writes.answer_once_written(peer, session, put, memory.view(put.slot, put.size))
+        if peer not in self._lines and (line := peer.lend(partial(self._taken, session))):
+            self._lines[peer] = line
+            self._writes.serve(line, session, memory)
+        if line := self._lines.get(peer):
+            line.grant(Grant(put, m.Stored(0)))
+
+    def _taken(self, session: RankSession, put: m.WritePut, _: None) -> None:
+        self._writes.files.note((session.component, session.rank, put.output), put.time)
+        self._unsynced += 1
+
+    def _written_here(self, number: int) -> None:
+        self._here = max(self._here, number)
+        self._answer()
+
+    def _written_there(self, _: Peer, written: m.Written, __: None) -> None:
+        self._there = max(self._there, written.number)
+        self._answer()
+
+    def _answer(self) -> None:
+        while self._waiting and self._waiting[0][0] <= min(self._here, self._there):
+            if not self._epoch.sealed:
+                self._waiting[0][1]()
+            self._waiting.popleft()
+
+
+def replay_puts(
+    state: ShardState, puts: Iterable[LoggedPut], pieces: Mapping[bytes, Blob], memory: MemoryBudget
+) -> None:
+    """Apply those that follow on from the state. One that is not in `pieces` gets an empty blob."""
+    for put in sorted(puts, key=lambda each: each.time):
+        member = state.member(put.component, put.rank)
+        if member and put.time == member.streams[put.output].next:
+            piece = pieces.get(put.digest) or Blob(memory, put.digest, put.size)
+            state.put(member, m.Put(put.output, put.time), piece)
+
+
+def pass_made_reads(state: ShardState) -> None:
+    """The cursors on disk are a dozen steps old. An exact horizon shows the gets that returned."""
+    for name, (_, time) in state.horizons.exact.items():
+        component, rank, input = name.split()
+        if (member := state.member(component, int(rank))) and input in member.cursors:
+            member.cursors[input].keep_from(time)
