@@ -389,6 +389,9 @@ CASES = [
     flaw("put_logs", "start_without_a_holder", LOST),
     flaw("put_logs", "logs_dropped", LOST),
     flaw("put_logs", "old_logs", TWO_VERSIONS),
+    # Rule 35
+    flaw("put_logs", "any_kernel", LOST),
+    flaw("put_logs", "kernel_unheard", LOST),
     # The rings of journal/rings.md, which are not built.
     Case("unsynced", "rings", "STEPS=3 SLOTS=2"),
     Case("unsynced", "rings_with_faults", "MOVES=true STALLS=true EVICTIONS=true STEPS=2 SLOTS=1"),

@@ -1,11 +1,12 @@
--- Rule 34: puts that are written and not synced, the end of a job, and what the next job makes of them.
+-- Rules 34 and 35: puts that are written and not synced, the end of both holders, and what the next ones make of them.
 -- One producer rank, and its two holders with their kernels. final.m and horizon.m have the readers' part.
 -- The producer never restarts exactly: each epoch's new puts have other bytes.
 
 type
   Flaw: enum {
     none, near_spared, far_answers_first, freed_when_asked, freed_by_own_sync, failure_ignored,
-    failure_off_the_log, one_log, start_without_a_holder, logs_dropped, old_logs };
+    failure_off_the_log, one_log, start_without_a_holder, logs_dropped, old_logs,
+    any_kernel, kernel_unheard };
 
 const FLAW: none; STEPS: 2; LOSSES: 2; ENTRIES: 2;
 
@@ -23,7 +24,7 @@ var
   request: record covers: 0..STEPS + 1; index: 0..ENTRIES; end;   -- a background sync
   saved: Time;                               -- what near has told of the last one
   phase: enum { RUNNING, MOVING, DEAD };
-  crashed: Holder; losses: 0..LOSSES;
+  crashed: Holder; rebooted: array [Holder] of boolean; losses: 0..LOSSES;
   seen: array [Step] of Bits; owed: Time; is_single, done: boolean;   -- the referee
 
 function step(): Step; begin return memory[1].next - 1; end;
@@ -35,11 +36,11 @@ procedure begin_epoch(var s: State); begin
   s.index := 0;
   for h: Holder do memory[h] := s; synced[h] := s; end;
   if FLAW = old_logs then cached := on_disk; else clear cached; clear on_disk; end;
-  owed := s.next; is_single := true; phase := RUNNING; clear crashed;
+  owed := s.next; is_single := true; phase := RUNNING; clear crashed; clear rebooted;
 end;
 
 startstate begin
-  clear memory; clear synced; clear cached; clear on_disk; clear seen; clear crashed; forget_epoch();
+  clear memory; clear synced; clear cached; clear on_disk; clear seen; clear crashed; clear rebooted; forget_epoch();
   phase := RUNNING; losses := 0; owed := 1; is_single := true; done := false;
 end;
 
@@ -104,7 +105,7 @@ ruleset h: Holder do
 ------------------------------------------------------------------------------------------ The end
 
   rule "one machine crashes" phase = RUNNING & losses < LOSSES ==> begin
-    forget_epoch(); losses := losses + 1; crashed := h; phase := MOVING;
+    forget_epoch(); losses := losses + 1; crashed := h; rebooted[h] := true; phase := MOVING;
     cached[h] := on_disk[h]; clear memory[h];
     if FLAW = logs_dropped then clear cached; clear on_disk; end;
   end;
@@ -120,24 +121,38 @@ rule "every process is killed" phase = MOVING ==> begin on_disk := cached; clear
 
 rule "the other machine crashes too" phase = MOVING ==> begin
   cached := on_disk; clear memory; is_single := false; phase := DEAD;
+  for h: Holder do rebooted[h] := true; end;
+end;
+
+rule "both brokers die" phase = RUNNING & losses < LOSSES ==> begin
+  forget_epoch(); losses := losses + 1; on_disk := cached; clear memory; phase := DEAD;
+end;
+
+procedure start_from(source: Holder; hears_both: boolean; must_be_whole: boolean); var s: State; log: Log; begin
+  s := synced[source]; log := on_disk[source];
+  for t: Step do
+    if log[t] = 0 & hears_both then log[t] := on_disk[1 - source][t]; end;
+  end;
+  while s.next <= STEPS & log[s.next] > 0 do s.digest[s.next] := log[s.next]; s.next := s.next + 1; end;
+  assert !must_be_whole | s.next >= owed "an acknowledged put is lost";
+  for t: Step do
+    assert t >= s.next | seen[t] = 0 | seen[t] = s.digest[t] "a step has two versions";
+    seen[t] := s.digest[t];
+  end;
+  begin_epoch(s);
 end;
 
 -- Of two disks with one index, either may lack puts that the other has.
 ruleset source: Holder do
   rule "the next job applies both logs to the newest state" phase = DEAD
     & (synced[source].index >= synced[1 - source].index | FLAW = start_without_a_holder)
-  ==> var s: State; log: Log; begin
-    s := synced[source]; log := on_disk[source];
-    for t: Step do
-      if log[t] = 0 & FLAW != one_log & FLAW != start_without_a_holder then log[t] := on_disk[1 - source][t]; end;
-    end;
-    while s.next <= STEPS & log[s.next] > 0 do s.digest[s.next] := log[s.next]; s.next := s.next + 1; end;
-    assert !is_single | s.next >= owed "an acknowledged put is lost";
-    for t: Step do
-      assert t >= s.next | seen[t] = 0 | seen[t] = s.digest[t] "a step has two versions";
-      seen[t] := s.digest[t];
-    end;
-    begin_epoch(s);
+  ==> begin start_from(source, FLAW != one_log & FLAW != start_without_a_holder, is_single); end;
+
+  -- No rank is fenced, and no loss is recorded. So this must lack nothing, however many machines have crashed.
+  ruleset hears_both: boolean do
+    rule "the same job goes on from the logs" phase = DEAD & synced[source].index >= synced[1 - source].index
+      & (!rebooted[source] | (!rebooted[1 - source] & (hears_both | FLAW = kernel_unheard)) | FLAW = any_kernel & hears_both)
+    ==> begin start_from(source, hears_both, true); end;
   end;
 end;
 

@@ -14,7 +14,7 @@ import msgspec
 import gridlink
 from tests.chaos import checker, disks, loads, network, record
 from tests.chaos.cluster import Breakdown, Cluster
-from tests.chaos.nemesis import EXTRAS, KINDS, Nemesis
+from tests.chaos.nemesis import EXTRAS, JOBS, KINDS, Nemesis
 from tests.chaos.summary import report, verdict
 
 
@@ -33,6 +33,7 @@ def parse():
     add("--brief", action="store_true", help="print only the verdict, and log the faults")
     loads.add_options(parser)
     options = parser.parse_args()
+    options.job |= any(kind.startswith((*JOBS,)) for kind in options.only + options.also)
     options.guests |= "abandon_guest" in options.only + options.also
     options.redecomposes = "down_and_redecompose" in options.only + options.also
     options.loopback |= options.redecomposes or options.one_core

@@ -30,7 +30,8 @@ def allowance(workload):
             sizes, fed = {OUTPUT: cells * row}, [c for c in inputs if c.producer == name]
             spec = specs[name]
             memory += worst_storage(spec.outputs, sizes, fed, cuts, spec.checkpoint_every)
-            disk += worst_disk(spec, len(ranks), sizes, fed, cuts) if ranks else 0
+            if ranks:
+                disk += worst_disk(spec, len(ranks), sizes, fed, cuts, logs_puts=workload.logs_puts)
     ends = [*declared, *(end for c in inputs for end in (c.producer, c.consumer))]
     geometry = _CELL * sum(len(declared[name].mesh.mask) for name in ends)
     return tuple(_COPIES * (planned + geometry) for planned in (memory, disk))

@@ -125,10 +125,11 @@ class Machine:
             print(record.clock(time.time()), text, file=log)
 
     def _start(self, *words):
+        own = {"GRIDLINK_BROKER": self._name} | self._load.environment
         with self._log.open("ab") as log:
             return psutil.Popen(
                 [sys.executable, "-m", *map(str, words)],
-                env=os.environ | ONE_THREAD | {"GRIDLINK_BROKER": self._name},
+                env=os.environ | ONE_THREAD | own,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -14,6 +14,8 @@ from tests.harness import REPOSITORY
 
 SICK = "slow_link starve_broker stick_disk fill_disk foreign_disk lose_packets"
 SICK += " restart_on_stuck_disk down_on_stuck_disk"
+JOB_ENDS = "kill_job kill_job_twice abort_step"
+JOB_DISKS = " ".join(f"kill_job_with_a_{state}_disk" for state in ("full", "stuck", "failed"))
 CHAOS = [
     "--behind 1 --hasty --durability memory --guests",
     "--behind 2 --hasty --durability disk --land",
@@ -25,6 +27,9 @@ CHAOS = [
     f"--hasty --durability disk --only {SICK}",
     f"--hasty --durability memory --only {SICK} lasting_cut block_ranks",
     "--bulky --behind 1 --hasty --durability disk --tls --fortran ice viewer",
+    f"--gauge --guests --durability memory --also {JOB_ENDS}",
+    f"--gauge --hasty --durability memory --only {JOB_ENDS} kill_rank",
+    f"--bulky --durability memory --only {JOB_DISKS} fill_disk stick_disk fail_disk",
 ]
 STORIES = [
     "failover/test_ambushes exchange/test_equal_pieces failover/test_merges_under_faults"

@@ -9,6 +9,7 @@ import sys
 import time
 from contextlib import closing, suppress
 from functools import partial
+from itertools import product
 from pathlib import Path
 
 import psutil
@@ -131,11 +132,12 @@ class Cluster:
                     found.append(psutil.Process(pid))
         return found
 
-    def kill(self, *machines, ranks=True):
-        """With the ranks, it is a loss of power. All stop first, so none sees another's end."""
+    def kill(self, *machines, ranks=True, has_power=False):
+        """With the ranks, it is a loss of power by default. None sees another's end."""
+        crashed = machines if ranks and not has_power else ()
         doomed = self.processes(*machines, ranks=ranks)
         send(doomed, signal.SIGSTOP)
-        disks = [self.disks[machine] for machine in machines if ranks and self.disks]
+        disks = [self.disks[machine] for machine in crashed if self.disks]
         for disk in disks:
             disk.lose_power()
         send(doomed, signal.SIGKILL)
@@ -146,6 +148,9 @@ class Cluster:
         for disk in disks:
             self.wait("a disk to be free", disk.unmount)
             disk.mount()
+        for machine in () if self.disks else crashed:  # These files are never synced.
+            for path in self.disk(machine).rglob("*.puts"):
+                path.unlink()
 
     def copy_disk(self, machine):
         """As a snapshot does. `restore_disk` goes back to it."""
@@ -242,7 +247,8 @@ class Cluster:
     def stored(self):
         memory = sum(broker.memory_bytes for broker in self.wait("a status", self.status).brokers)
         disk = 0
-        for path in (path for m in self.machines for path in self.disk(m).glob("*.shard")):
+        patterns = product(self.machines, ("*.shard", "*.puts"))
+        for path in (path for m, pattern in patterns for path in self.disk(m).glob(pattern)):
             with suppress(FileNotFoundError):
                 disk += path.stat().st_size
         return memory, disk
@@ -285,12 +291,13 @@ class Cluster:
         return card and card.pid == self.brokers[machine].pid
 
     def _start(self, machine, words, log):
+        own = {"GRIDLINK_BROKER": self.names[machine]} | self.workload.environment
         with open(log, "ab") as file:
             return psutil.Popen(
                 [*(self.network.enter(machine) if self.network else ()), sys.executable, "-m"]
                 + [str(word) for word in words],
                 cwd=Path(__file__).parents[2],
-                env=os.environ | ONE_THREAD | {"GRIDLINK_BROKER": self.names[machine]},
+                env=os.environ | ONE_THREAD | own,
                 stdin=subprocess.DEVNULL,
                 stdout=file,
                 stderr=file,

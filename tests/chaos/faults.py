@@ -134,6 +134,36 @@ class Faults:
             cluster.wait("the run to go on", lambda: cluster.furthest() > beyond)
         cluster.await_brokers(machine)
 
+    def fail_disk(self, machine):
+        """Its file system drops what was not synced, and every call to it fails from then on."""
+        cluster = self._cluster
+        cluster.disks[machine].lose_power()
+        beyond = cluster.furthest() + _BEYOND // 4
+        yield
+        cluster.wait("the run to go on", lambda: cluster.furthest() > beyond)
+        cluster.kill(machine)
+        cluster.start_brokers(machine)
+        cluster.start_ranks(machine)
+
+    def abort_step(self, machine):
+        """Both holders of a shard die at once, as when srun aborts a step that their nodes share.
+
+        One of the machines may have crashed. The other machines' ranks must go on with no error.
+        """
+        cluster = self._cluster
+        pairs = {tuple(rank.holders) for rank in cluster.wait("a status", cluster.status).ranks}
+        own = [pair for pair in sorted(pairs) if cluster.names[machine] in pair]
+        holders = [*map(cluster.names.index, self._chance.choice(own or sorted(pairs)))]
+        crashed = self._chance.sample(holders, self._chance.randint(0, 1))
+        print(f"    {holders} die, and the machines {crashed} crash", flush=True)
+        send(cluster.processes(*holders, ranks=False), signal.SIGSTOP)
+        cluster.kill(*crashed)
+        cluster.kill(*holders, ranks=False)
+        yield
+        cluster.start_brokers(*holders)
+        for each in crashed:
+            cluster.start_ranks(each)
+
     # Faults that destroy none.
 
     def copy_folder(self, machine):
@@ -421,6 +451,55 @@ class Faults:
             pass
         time.sleep(self._chance.uniform(0, 3))
         yield from self.power_cut(None)
+
+    def kill_job(self, machine):
+        """The machine crashes, and the scheduler then kills every other process. That is no power
+        cut, so the checker lets it take no put."""
+        self._end_job(machine)
+        yield
+        self._change_disk(machine)
+        self._cluster.start_all()
+
+    def kill_job_twice(self, machine):
+        """The same machine crashes again while the run recovers from the first."""
+        self._end_job(machine)
+        self._cluster.start_all()
+        time.sleep(self._chance.uniform(0, 3))
+        yield from self._end_job_for_a_while(machine)
+
+    def kill_job_with_a_full_disk(self, machine):
+        """Any machine may be the one that crashes."""
+        cluster = self._cluster
+        filler = cluster.disks[machine].fill()
+        time.sleep(self._chance.choice([0.05, 0.5, _A_WHILE]))
+        self._end_job(self._chance.choice(cluster.machines))
+        yield
+        filler.unlink(missing_ok=True)
+        cluster.start_all()
+
+    def kill_job_with_a_stuck_disk(self, machine):
+        """Any machine may be the one that crashes."""
+        cluster = self._cluster
+        with cluster.disks[machine].frozen():
+            time.sleep(self._chance.choice([0.05, 0.5, _A_WHILE]))
+            send(cluster.processes(*cluster.machines), signal.SIGSTOP)
+        yield from self._end_job_for_a_while(self._chance.choice(cluster.machines))
+
+    def kill_job_with_a_failed_disk(self, machine):
+        self._cluster.disks[machine].lose_power()
+        time.sleep(self._chance.choice([0.05, 0.5, _A_WHILE]))
+        yield from self._end_job_for_a_while(machine)
+
+    def _end_job_for_a_while(self, machine):
+        self._end_job(machine)
+        yield
+        self._cluster.start_all()
+
+    def _end_job(self, machine):
+        cluster = self._cluster
+        cluster.kill(machine)
+        time.sleep(self._chance.choice([0, 0, 0.05, 0.3, 2]))
+        cluster.kill(*cluster.machines, has_power=True)
 
     def _between_jobs(self, machine, halt=None):
         cluster = self._cluster

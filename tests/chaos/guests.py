@@ -50,7 +50,7 @@ def guests_get_every_step(history):
 
 def guests_keep_their_place(history):
     """One that comes back within `lost` is not dropped, unless the whole run has started anew."""
-    anew = [f for f in history.faults if f.kind.startswith(("down", "power"))]
+    anew = [f for f in history.faults if f.kind.startswith(("down", "power", "kill_job"))]
     for guest in {guest for guest, _, _ in history.inputs(guest=[True])}:
         for last, life in pairwise(history.of(guest)[0]):
             began = (c.began for c in last.calls if c.began < life.birth.began)

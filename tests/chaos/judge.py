@@ -9,8 +9,10 @@ stop, takes in each machine's records, and checks them. It takes the chaos run's
 
 Give the second command on each machine, and again after each crash. Inject the faults yourself, and
 keep them away from RECORDS. Before you destroy a machine, stop it and give its command with
-`--hand-in`. After a power cut of all machines, add `--power-cuts N` with their count. The clocks
-must agree within 0.1 s. `python -m tests.chaos.rehearsal DIR` does all this in namespaces.
+`--hand-in`. After a power cut of all machines, add `--power-cuts N` with their count. With the
+judge's `--job`, you may instead cut one machine's power and then kill all processes on the others.
+That may take no put, so it does not count as a power cut. The clocks must agree within 0.1 s.
+`python -m tests.chaos.rehearsal DIR` does all this in namespaces.
 """
 
 import argparse

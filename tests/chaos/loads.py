@@ -24,6 +24,7 @@ def add_options(parser):
     add("--behind", type=int, metavar="N", help="every input has this max_behind")
     add("--hasty", action="store_true", help="the models compute for next to no time")
     add("--durability", choices=["memory", "disk"], help="default: the seed chooses")
+    add("--job", action="store_true", help="the brokers are in a scheduler's job")
     load = parser.add_mutually_exclusive_group().add_argument
     load(
         "--grids",
@@ -60,7 +61,7 @@ def chosen(options, redecomposes=False, **settings):
     if options.hasty and options.halvard:  # Its last 336 steps take about 140 s.
         load = replace(load, extra_to_finish=140)
     durability = options.durability or load.durability
-    return replace(load, durability=durability, tls=options.tls, **settings)
+    return replace(load, durability=durability, tls=options.tls, in_job=options.job, **settings)
 
 
 def _plain(options):

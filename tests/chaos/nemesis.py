@@ -30,7 +30,10 @@ EXTRAS = {"lasting_cut": 5, "abandon_guest": 2, "down_and_redecompose": 12}
 EXTRAS |= {"lose_packets": 6, "foreign_disk": 5, "copy_folder": 5, "block_ranks": 4}
 EXTRAS |= {"slow_link": 5, "starve_broker": 4, "suspend_all": 3, "lose_quorum": 2}
 DISKS = {"fill_disk": 5, "stick_disk": 5, "restart_on_stuck_disk": 3, "down_on_stuck_disk": 3}
-EXTRAS |= DISKS
+DISKS |= {f"kill_job_with_a_{state}_disk": 3 for state in ("full", "stuck", "failed")}
+DISKS |= {"fail_disk": 3}
+JOBS = {"kill_job": 12, "kill_job_twice": 3, "abort_step": 6}
+EXTRAS |= DISKS | JOBS
 """These are drawn only on request, and strike alone too."""
 _LENGTHS = [0.0, 0.2, 0.7, 1.5, 2.5, 4.0, 6.0]
 """In seconds: on both sides of each of Gridlink's own timeouts, but short of `lost`."""

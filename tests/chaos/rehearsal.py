@@ -54,6 +54,21 @@ class Rehearsal:
             wait_until(self._disks[machine].unmount)
             self._disks[machine].mount()
 
+    def end_job(self, crashed):
+        self.cut_power(crashed)
+        for machine in MACHINES:
+            self.signal(machine, signal.SIGKILL)
+        for machine in MACHINES:
+            wait_until(partial(self._has_ended, machine))
+
+    def _has_ended(self, machine):
+        self._commands[machine].poll()
+        try:
+            os.killpg(self._commands[machine].pid, 0)
+        except ProcessLookupError:
+            return True
+        return False
+
     def replace(self, machine):
         self.cut_power(machine)
         self.start(machine, "--hand-in").wait()
@@ -96,6 +111,11 @@ def main(path, *arguments):
     run.signal(4, signal.SIGCONT)
     run.network.heal(paths)
     run.go_on()
+    for crashed in (0, 3) if "--job" in arguments else ():
+        run.end_job(crashed)
+        for machine in MACHINES:
+            run.start(machine)
+        run.go_on()
     run.cut_power(*MACHINES)
     for machine in MACHINES:
         run.start(machine, "--power-cuts", 1)

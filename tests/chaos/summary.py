@@ -1,11 +1,13 @@
 """What a chaos run did, how long each kind of fault stalled it, and its breaches."""
 
 from collections import Counter
+from itertools import pairwise
 from statistics import median
 
 import numpy as np
 
 from tests.chaos.allowance import allowance
+from tests.chaos.workload import OUTPUT
 
 
 def report(history, breaches):
@@ -45,6 +47,8 @@ def _print_counts(history):
     print(f"{made['put']} puts, {made['get']} gets, {made['checkpoint']} checkpoints")
     native = Counter(call.call for call in calls if call.returned and call.native)
     print(f"Of those, {native['put']} puts and {native['get']} gets were native")
+    if lost := _count_lost_puts(history):
+        print(f"Later lives found {lost} acknowledged puts unsaved")
     if cut := Counter(call.call for call in calls for _ in range(call.interrupts)):
         print(f"Interrupted, and made again: {cut['put']} puts, {cut['get']} gets")
     print("Errors:", ", ".join(f"{count} {name}" for name, count in errors.items()) or "none")
@@ -54,6 +58,16 @@ def _print_counts(history):
         if kept:
             print(f"At most {kept / 1e6:.1f} MB were {where}, of the {most / 1e6:.1f} MB allowed")
     return calls
+
+
+def _count_lost_puts(history):
+    """The checker says whether a power cut was entitled to them."""
+    count = 0
+    for lives in (lives for name in history.producers() for lives in history.of(name)):
+        for last, life in pairwise(lives):
+            saved = (call.step for call in last.made("put") if call.returned)
+            count += sum(step >= life.join.next[OUTPUT] for step in saved)
+    return count
 
 
 def _print_failovers(history, calls):

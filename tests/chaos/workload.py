@@ -120,6 +120,16 @@ class Workload:
     """Whether all fields are float64, which lets producers' brokers begin the sums."""
     extra_to_finish: float = 0
     """Seconds, for a load whose last steps outlast the usual patience even with no fault."""
+    in_job: bool = False
+
+    @property
+    def environment(self):
+        """What tells the brokers that a scheduler runs them."""
+        return {"PBS_JOBID": "1.chaos"} if self.in_job else {}
+
+    @property
+    def logs_puts(self):
+        return self.in_job and self.durability != "disk"
 
     @property
     def patterns(self):

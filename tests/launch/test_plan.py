@@ -5,6 +5,7 @@ import numpy as np
 
 import gridlink
 from gridlink.client import admin
+from gridlink.plan.disk_use import LOGGED_STEPS
 from tests.harness import PATIENCE, cli, wait_until
 
 RUN = """
@@ -49,6 +50,17 @@ def test_a_forecast_counts_pairs_and_uncovered_cells(tmp_path):
     assert report["inputs"]["viewer.sea"] is None
     assert max(report["storage"].values()) >= 5 * 16 * 8
     assert "atmosphere.sea" in cli("plan", tmp_path / "run.toml").stdout
+
+
+def test_a_forecast_counts_the_logs_of_puts_that_a_job_would_keep(tmp_path):
+    write_grids(tmp_path)
+
+    def most(settings):
+        (tmp_path / "run.toml").write_text(settings + RUN)
+        report = json.loads(cli("plan", tmp_path / "run.toml", "--json").stdout)
+        return max(report["storage"].values())
+
+    assert most("") - most('storage.durability = "disk"\n') >= LOGGED_STEPS * 16 * 8
 
 
 def test_check_opens_the_grids(tmp_path):

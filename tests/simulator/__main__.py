@@ -12,6 +12,7 @@ from math import inf
 from unittest.mock import patch
 
 from tests.simulator import (
+    aborted,
     backlogs,
     between,
     chains,
@@ -42,6 +43,7 @@ KINDS = {
     "chained": "as between, in jobs that may end between two puts",
     "unclean": "jobs end with one, two or all machines, and no model restarts to the same bits",
     "resuming": "sources lose puts, and readers with checkpoints begin wherever they may",
+    "aborted": "in a job, both of a shard's holders die at once, and at most one kernel with them",
     "leaving": "the models recover together, while a reader detaches and a guest reads",
     "job": "with any other kind: the brokers are in a scheduler's job, so they log their puts",
     "launched": "the coordinator's policy restarts the ranks, through a launcher",
@@ -77,6 +79,7 @@ def simulate(kinds, seed, trace=None):
     source = launching if "launched" in kinds else source
     source = resuming if "resuming" in kinds else source
     source = unclean if "unclean" in kinds else source
+    source = aborted if "aborted" in kinds else source
     with patch.object(World, "is_always_in_job", "job" in kinds):
         return source.simulate(seed, trace, harsh="harsh" in kinds, dense="dense" in kinds)
 

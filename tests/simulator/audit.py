@@ -7,6 +7,7 @@ from gridlink.broker.replication.state_transfer import UNCOPIED, Joiner
 from gridlink.broker.state.shard_state import freeze
 from gridlink.broker.storage.shard_store import SPILL_AT, Unreadable
 from gridlink.config.cuts import most_cuts
+from gridlink.plan.disk_use import LOGGED_STEPS
 from gridlink.plan.summary import _pieces_kept, reads_kept, worst_disk, worst_storage
 from gridlink.wire.messages import EpochFailed, Snapshot
 from tests.simulator.clock import Breach
@@ -90,21 +91,27 @@ def check_message(world, end, message):
             raise Breach("alarm", f"{end.process} reports damage, but no disk has any")
 
 
+def _steps_unreleased(replica):
+    """Logs of puts have no releases. A rank that has lived on may put before those come again."""
+    return LOGGED_STEPS if replica.placement.start == "logs" else 0
+
+
 def check_retention(world):
     """No holder keeps more reads than `gridlink plan` counts on, beside the one being put."""
     for broker in world.brokers.values():
-        for state in _states(broker):
+        for replica in (each for each in broker.node.replicas.values() if each.state):
+            state, unreleased = replica.state, _steps_unreleased(replica)
             for _, rank, member in state.everyone():
                 for key, feed in member.streams[OUTPUT].feeds.items() if member.streams else ():
                     coupling = state.couplings[key]
                     own = world.referee.specs[coupling.producer].checkpoint_every
-                    most = reads_kept(coupling, own) + 1
+                    most = reads_kept(coupling, own) + 1 + unreleased
                     if state.recovered and not coupling.checkpoint_every:
                         # The disk may lack a release whose credit a rank has used. Until the next.
                         where = broker.name, state.generation, key, rank
                         if world.recovered_floors.setdefault(where, feed.floor) == feed.floor:
                             most += 1
-                    if len(feed.unfolded) > _pieces_kept(coupling, own) + 1:
+                    if len(feed.unfolded) > _pieces_kept(coupling, own) + 1 + unreleased:
                         text = f"{broker} has yet to fold {sorted(feed.unfolded)} of {key}"
                         raise Breach("unbounded", text)
                     if coupling.consumer != "guest" and len(feed.reads) > most:
@@ -125,6 +132,7 @@ def check_plan(world):
                 fed = [c for c in replica.state.couplings.values() if c.producer == component]
                 spec, cuts = view.specs[component], most_cuts(view.spec)
                 planned = worst_storage(spec.outputs, sizes, fed, cuts, spec.checkpoint_every)
+                planned += _steps_unreleased(replica) * sum(sizes.values())
                 if (kept := sum({id(b): b.size for b in _steps(members)}.values())) > planned:
                     text = f"{broker} keeps {kept} bytes of {component}; the plan says {planned}"
                     raise Breach("unbounded", text)

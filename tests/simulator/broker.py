@@ -88,6 +88,7 @@ class Broker(Process):
         port = name if world.scenario.fixed_ports else self.pid
         where = {"address": f"{machine}:{port}", "machine": machine, "host": machine}
         where["identity"] = getattr(disk, "identity", Identity("simulated"))
+        where["boot"] = disk.boot
         where["job"] = "simulated" if world.scenario.in_job else ""
         self.card = BrokerInfo(
             name=name, life=life, seed=store is not None, started=self.now(), **where

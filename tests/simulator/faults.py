@@ -72,10 +72,25 @@ def crash_machine(world, name, seconds, disk="good"):
     machine = world.machine(name)
     partition(world, [machine], [m for m in _machines(world) if m != machine], seconds)
     crash_broker(world, name, seconds, disk)
+    _cut_power(world, name, seconds)
+
+
+def _cut_power(world, name, seconds):
     world.disks[name].lose_power()
     for key, rank in world.ranks.items():
-        if rank.machine == machine and rank.alive:
+        if rank.machine == world.machine(name) and rank.alive:
             crash_rank(world, key, seconds)
+
+
+def abort_step(world, names, seconds, rebooted=()):
+    """These brokers die at once, and start again in place. Only `rebooted` lose their ranks."""
+    world.referee.certain.clear()  # Their cursors on disk are old.
+    for name in names:
+        world.brokers[name].kill()
+        if name in rebooted:
+            _cut_power(world, name, seconds)
+        restart = partial(world.start_broker, name)
+        _lasting(world, f"abort {name}", seconds if name in rebooted else seconds / 2, restart)
 
 
 def rot(world, name):

@@ -51,7 +51,7 @@ class Disk:
         self.stuck = self.unreadable = False
         self.flaky = False
         """Whether half of its calls fail, as while a file server restarts."""
-        self.room = 1 << 40
+        self.room, self.boot = 1 << 40, 1
         self.clock = SimpleNamespace(now=0.0)
         self.seconds_a_call = 0
         """Reads and writes take so long, one after another, and advance all the while."""
@@ -151,7 +151,7 @@ class Disk:
                 del self.content[name]
             else:
                 self.content[name] = self._mixed(self._synced[name] or b"", self.content[name])
-        self._synced = {}
+        self._synced, self.boot = {}, self.boot + 1
         self.marks.lose_power(chance)
         for beside in (each for each in vars(self).values() if isinstance(each, _Beside)):
             beside.lose_power()

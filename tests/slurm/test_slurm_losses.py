@@ -36,6 +36,14 @@ PAIRS = """
 GIVEN_UP = """
     scontrol update nodename=${nodes/ /,} state=down reason=test
 """
+FOUR_READS = """
+    until [ "$(cat viewer.*.reads | wc -l)" -ge 16 ]; do
+        squeue --noheader | grep -q . || break
+        sleep 0.1
+    done 2>/dev/null
+    exit
+"""
+SYNCED = 'storage.durability = "disk"\n'
 RECOVERIES = pytest.mark.parametrize("recover", ["", 'storage.recover = "together"\n'])
 
 
@@ -50,6 +58,15 @@ def cut_off(nodes):
         for node in $nodes; do
             lock=run/locks/b$((${{node#node}} - 1)).lock
             cp $lock freed; mv freed $lock
+        done
+    """
+
+
+def drop_cache(nodes):
+    """Their kernels had written none of their logs of puts back."""
+    return f"""
+        for node in {nodes}; do
+            find run/data/b$((${{node#node}} - 1)) -name '*.puts' -print -delete >> dropped
         done
     """
 
@@ -105,12 +122,24 @@ def test_the_brokers_of_an_aborted_step_start_again_in_place(at_step_6, submit, 
 
 
 def test_spares_replace_both_holders_of_a_synced_shard(at_step_6, submit):  # noqa: F811
-    run = at_step_6()
+    run = at_step_6(SYNCED)
     steer = SETTLED + PAIRS + lose("$(pairs | grep -vm1 node1)") + GIVEN_UP
     submit(run, nodes=6, spares=3, steer=steer + said("begins at 4", 4) + FINISH).result()
     require_finished_in_one_job(run)
     assert "Every component starts again" not in output(run)
     assert all(reads(run, name).count(3) == 1 for name in ("ocean", "atmosphere"))
+
+
+def test_spares_replace_both_holders_of_a_logged_shard(at_step_6, submit):  # noqa: F811
+    """Puts since the checkpoint may be gone with both kernels, so every component goes back."""
+    run = at_step_6()
+    steer = SETTLED + PAIRS + lose("$(pairs | grep -vm1 node1)") + drop_cache("$nodes") + GIVEN_UP
+    submit(run, nodes=6, spares=3, steer=steer + said("starts again") + FINISH).result()
+    require_finished_in_one_job(run)
+    assert (run.path / "dropped").read_text()
+    assert output(run).count("Every component starts again") == 1
+    for made in (reads(run, name, rank) for name in ("ocean", "atmosphere") for rank in range(4)):
+        assert made[-8:] == [*range(4, 12)] and made.count(3) == 1
 
 
 @pytest.mark.parametrize("fault", [cut_off, lose])
@@ -187,28 +216,52 @@ def test_a_chain_outlives_both_holders_of_a_shard_that_are_lost_as_a_job_stops(
     assert "All components finished" in (run.path / "slurm-2.out").read_text()
 
 
+def viewer_and_ocean(start_run, settings):
+    """The viewer's ranks are on the first node, and the ocean's on the second."""
+    lingering = ONE_WAY.replace('ocean 12"', 'ocean 12; sleep 1000"').replace('"10s"', '"60s"')
+    ocean, _, viewer = lingering.partition("[components.viewer]")
+    top, _, ocean = ocean.partition("[components.ocean]")
+    text = f"{settings}{top}[components.viewer]{viewer}[components.ocean]{ocean}"
+    return start_run(text, up=False)
+
+
 def test_puts_that_cannot_be_replayed_outlive_both_their_holders(start_run, submit, monkeypatch):  # noqa: F811
     """In the next job the ocean puts nothing, so the viewer's reads come from the lost disks."""
     monkeypatch.setenv("NODES", "6")
-    lingering = ONE_WAY.replace('ocean 12"', 'ocean 12; sleep 1000"').replace('"10s"', '"60s"')
-    ocean, _, viewer = lingering.partition("[components.viewer]")
-    settings, _, ocean = ocean.partition("[components.ocean]")
-    run = start_run(f"{settings}[components.viewer]{viewer}[components.ocean]{ocean}", up=False)
+    run = viewer_and_ocean(start_run, SYNCED)
     steer = held(run, 0) + said("4 reads of .sea. behind")
     steer += PAIRS + lose("$(pairs | grep ^node2)") + "mv hold-viewer-0 hold-ocean-0" + GIVEN_UP
-    steer += """
-        until [ "$(cat viewer.*.reads | wc -l)" -ge 16 ]; do
-            squeue --noheader | grep -q . || break
-            sleep 0.1
-        done 2>/dev/null
-        exit
-    """
-    submit(run, nodes=4, spares=2, steer=steer).result()
+    submit(run, nodes=4, spares=2, steer=steer + FOUR_READS).result()
     assert all(reads(run, "viewer", rank)[:4] == [0, 1, 2, 3] for rank in range(4))
     assert "node2, that no spare can replace: ocean has no checkpoint_every" in output(run)
     assert "Submitted batch job 2" in output(run)
     assert not any("DataLost" in file.read_text() for file in run.path.glob("slurm-*.out"))
     assert "starts again" not in output(run)
+
+
+@pytest.mark.parametrize(
+    ("crashed", "resumes"),
+    [("${nodes% *}", 4), ("${nodes#* }", 4), ("$nodes", 0)],
+    ids=["near", "far", "both"],
+)
+def test_logged_puts_outlive_both_their_holders_with_either_kernel(
+    start_run,
+    submit,  # noqa: F811
+    monkeypatch,
+    crashed,
+    resumes,
+):
+    """The viewer reads only in the next job, where the ocean puts only what has been lost."""
+    monkeypatch.setenv("NODES", "6")
+    run = viewer_and_ocean(start_run, "")
+    steer = held(run, 0) + said("4 reads of .sea. behind") + PAIRS + lose("$(pairs | grep ^node2)")
+    steer += drop_cache(crashed) + "touch hold-ocean-0" * bool(resumes) + GIVEN_UP
+    steer += said("Submitted batch job 2") + "rm hold-viewer-0"
+    submit(run, nodes=4, spares=2, steer=steer + FOUR_READS).result()
+    assert (run.path / "dropped").read_text()
+    assert all(reads(run, "viewer", rank)[:4] == [0, 1, 2, 3] for rank in range(4))
+    said_later = (run.path / "slurm-2.out").read_text()
+    assert f"ocean.state at t={resumes}" in said_later and "DataLost" not in said_later
 
 
 @RECOVERIES

@@ -33,6 +33,7 @@ from gridlink.cluster.store.interface import Store
 from gridlink.errors import ConfigError
 from gridlink.grids.batches import on_cores
 from gridlink.regrid import map_index
+from gridlink.util.boot import boot_number
 from gridlink.util.free_memory import free_memory
 from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import sockets, transport
@@ -102,6 +103,7 @@ def serve(
         heir=heir,
         started=time.time(),
         job=scheduler_job(),
+        boot=boot_number(machine),
         identity=identity,
         seal=own_seal.name if (own_seal := folder.manifest().seal) else "",
         restored_in=folder.restored_in(),

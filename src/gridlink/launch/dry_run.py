@@ -58,13 +58,14 @@ def forecast(run: RunSpec, count: int) -> PlanReport:
             )
             + "Or plan a live run, with --dir."
         )
-    own = dict.fromkeys(brokers, 0)
+    own, cuts = dict.fromkeys(brokers, 0), most_cuts(run)
+    may_log = run.durability != "disk" and not run.recovers_together  # It may run in a job.
     for name, component in components.items():
         readers = [coupling for coupling in inputs.values() if coupling.producer == name]
         for shard, each in component.footprints.items():
             ranks = len(component.shards[shard])
             own[shard] += worst_disk(
-                run.components[name], ranks, each.piece_bytes, readers, most_cuts(run)
+                run.components[name], ranks, each.piece_bytes, readers, cuts, logs_puts=may_log
             )
     storage = {b: own[b] + max(own[other] for other in brokers if other != b) for b in brokers}
     return PlanReport(

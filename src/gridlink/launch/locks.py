@@ -14,7 +14,6 @@ import struct
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from functools import cache
 from pathlib import Path
 from typing import IO
 
@@ -22,6 +21,7 @@ import psutil
 
 from gridlink.errors import ConfigError
 from gridlink.launch import folder_name
+from gridlink.util.boot import boot_id
 from gridlink.util.file_errors import outwaiting
 from gridlink.util.mounts import mounts_of
 from gridlink.util.own_files import ONLY_OWNER_WRITES
@@ -150,7 +150,7 @@ def claim(folder: RunFolder, broker: str, as_heir: bool = False) -> Iterator[Non
         except (BlockingIOError, PermissionError):
             raise already_running(folder, broker) from None
         file.truncate(0)
-        file.write(_boot())
+        file.write(boot_id())
         os.fsync(file.fileno())  # Until then, other nodes may find the file empty.
         yield
         outwaiting(file.truncate)(0)
@@ -170,7 +170,7 @@ def holder(folder: RunFolder, broker: str) -> int | None:
     with suppress(FileNotFoundError), open(_file(folder, broker), "rb") as file:
         kind, *_, pid = _FLOCK.unpack(_lock(file, fcntl.F_GETLK))
         if kind != fcntl.F_UNLCK:
-            return max(int(pid), 0) if file.read() == _boot() else 0
+            return max(int(pid), 0) if file.read() == boot_id() else 0
     return _listener(folder, broker)
 
 
@@ -274,8 +274,3 @@ def _lock(file: IO[bytes], command: int) -> bytes:
 
 def _file(folder: RunFolder, broker: str) -> Path:
     return folder.path / "locks" / f"{broker}.lock"
-
-
-@cache
-def _boot() -> bytes:
-    return Path("/proc/sys/kernel/random/boot_id").read_bytes()

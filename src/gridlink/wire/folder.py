@@ -104,6 +104,8 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
     """By its machine's clock. It only settles which of two lives that both enlist is heard."""
     job: str = ""
     """The scheduler's job that it runs in, if any."""
+    boot: int = 0
+    """The same for all of a machine's brokers until it reboots, or 0 if that is not known."""
     identity: Identity = Identity()
     """As its disk was stamped when it started."""
     seal: str = ""
@@ -125,7 +127,7 @@ class BrokerInfo(Struct, frozen=True, kw_only=True):
 
     @property
     def holder(self) -> Holder:
-        return Holder(self.name, self.life, self.address, self.machine)
+        return Holder(self.name, self.life, self.address, self.machine, self.boot)
 
     @property
     def machines(self) -> int:

@@ -15,7 +15,7 @@ epoch, puts go by the log, and that holder syncs them.
 import logging
 import os
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable
 from functools import partial
 
 from msgspec import msgpack
@@ -24,9 +24,7 @@ from gridlink.broker.epoch import Handlers, ShardEpoch
 from gridlink.broker.replication.put_syncs import PutSyncs
 from gridlink.broker.replication.stall_notice import StallNotice
 from gridlink.broker.sessions import RankSession
-from gridlink.broker.state.blob import Blob, MemoryBudget
-from gridlink.broker.state.shard_state import ShardState
-from gridlink.broker.storage.put_log import Author, FileRing, LoggedPut, Origin, PutLog
+from gridlink.broker.storage.put_log import Author, FileRing, Origin, PutLog
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.env import Peer
@@ -212,22 +210,3 @@ class NearWrites:
             if not self._epoch.sealed:
                 self._waiting[0][1]()
             self._waiting.popleft()
-
-
-def replay_puts(
-    state: ShardState, puts: Iterable[LoggedPut], pieces: Mapping[bytes, Blob], memory: MemoryBudget
-) -> None:
-    """Apply those that follow on from the state. One that is not in `pieces` gets an empty blob."""
-    for put in sorted(puts, key=lambda each: each.time):
-        member = state.member(put.component, put.rank)
-        if member and put.time == member.streams[put.output].next:
-            piece = pieces.get(put.digest) or Blob(memory, put.digest, put.size)
-            state.put(member, m.Put(put.output, put.time), piece)
-
-
-def pass_made_reads(state: ShardState) -> None:
-    """The cursors on disk are a dozen steps old. An exact horizon shows the gets that returned."""
-    for name, (_, time) in state.horizons.exact.items():
-        component, rank, input = name.split()
-        if (member := state.member(component, int(rank))) and input in member.cursors:
-            member.cursors[input].keep_from(time)

@@ -85,7 +85,7 @@ def _network(job: Job) -> Finding:
 
 
 def _ask_nodes(job: Job, folder: RunFolder, port: int) -> list[Finding]:
-    files = 1024 + 8 * (max(job.cpus.values()) + len(job.nodes))
+    files = 1024 + 9 * max(job.cpus.values()) + 8 * len(job.nodes)
     words = str(folder.path), job.first_address(), str(port), str(files)
     step = job.service(job.nodes, len(job.nodes), __name__, *words)
     answer = subprocess.run(step, stdin=subprocess.DEVNULL, capture_output=True, text=True)
