@@ -150,8 +150,9 @@ ruleset source: Holder do
 
   -- No rank is fenced, and no loss is recorded. So this must lack nothing, however many machines have crashed.
   ruleset hears_both: boolean do
-    rule "the same job goes on from the logs" phase = DEAD & synced[source].index >= synced[1 - source].index
-      & (!rebooted[source] | (!rebooted[1 - source] & (hears_both | FLAW = kernel_unheard)) | FLAW = any_kernel & hears_both)
+    rule "the same job goes on from the logs" phase = DEAD & (!rebooted[source]
+      | (synced[source].index >= synced[1 - source].index
+        & (!rebooted[1 - source] | FLAW = any_kernel) & (hears_both | FLAW = kernel_unheard)))
     ==> begin start_from(source, hears_both, true); end;
   end;
 end;

@@ -91,16 +91,16 @@ def check_message(world, end, message):
             raise Breach("alarm", f"{end.process} reports damage, but no disk has any")
 
 
-def _steps_unreleased(replica):
+def _steps_unreleased(world):
     """Logs of puts have no releases. A rank that has lived on may put before those come again."""
-    return LOGGED_STEPS if replica.placement.start == "logs" else 0
+    return LOGGED_STEPS if "abort" in world.faults else 0
 
 
 def check_retention(world):
     """No holder keeps more reads than `gridlink plan` counts on, beside the one being put."""
+    unreleased = _steps_unreleased(world)
     for broker in world.brokers.values():
-        for replica in (each for each in broker.node.replicas.values() if each.state):
-            state, unreleased = replica.state, _steps_unreleased(replica)
+        for state in _states(broker):
             for _, rank, member in state.everyone():
                 for key, feed in member.streams[OUTPUT].feeds.items() if member.streams else ():
                     coupling = state.couplings[key]
@@ -132,7 +132,7 @@ def check_plan(world):
                 fed = [c for c in replica.state.couplings.values() if c.producer == component]
                 spec, cuts = view.specs[component], most_cuts(view.spec)
                 planned = worst_storage(spec.outputs, sizes, fed, cuts, spec.checkpoint_every)
-                planned += _steps_unreleased(replica) * sum(sizes.values())
+                planned += _steps_unreleased(world) * sum(sizes.values())
                 if (kept := sum({id(b): b.size for b in _steps(members)}.values())) > planned:
                     text = f"{broker} keeps {kept} bytes of {component}; the plan says {planned}"
                     raise Breach("unbounded", text)

@@ -257,6 +257,12 @@ def test_logged_puts_outlive_both_their_holders_with_either_kernel(
     steer = held(run, 0) + said("4 reads of .sea. behind") + PAIRS + lose("$(pairs | grep ^node2)")
     steer += drop_cache(crashed) + "touch hold-ocean-0" * bool(resumes) + GIVEN_UP
     steer += said("Submitted batch job 2") + "rm hold-viewer-0"
+    steer += """
+        until grep -qs "The saved steps go on" slurm-2.out; do
+            squeue --noheader | grep -q . || break
+            sleep 0.1
+        done
+    """
     submit(run, nodes=4, spares=2, steer=steer + FOUR_READS).result()
     assert (run.path / "dropped").read_text()
     assert all(reads(run, "viewer", rank)[:4] == [0, 1, 2, 3] for rank in range(4))

@@ -50,7 +50,8 @@ def take_in_horizons(state: ShardState, placement: Placement, *disks: StoredHori
     if placement.start != "logs":
         _note_loss(state, placement, disks)
     state.note_gets(state.horizons.last_reads())
-    state.horizons.ahead = {}
+    if placement.start != "logs":  # Otherwise a get that was confirmed may yet return.
+        state.horizons.ahead = {}
 
 
 def _note_loss(state: ShardState, placement: Placement, disks: Sequence[StoredHorizons]) -> None:
