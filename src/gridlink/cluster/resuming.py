@@ -11,14 +11,27 @@ from msgspec.structs import replace
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rewinding import time_text
 from gridlink.wire import messages as m
-from gridlink.wire.records import Placement, RunRecord
+from gridlink.wire.records import NEVER, Placement
 
 
-def with_resumed(run: RunRecord, placement: Placement, reports: Iterable[m.Ready]) -> Placement:
+def with_resumed(view: ClusterMetadata, placement: Placement, reports: Iterable[m.Ready]) -> Placement:
     """For a shard's first active epoch in a generation. Both holders report the same state."""
-    is_unclean = bool(run.start_list) and run.start_list[-1].kind == "unclean"
+    is_unclean = _ended_uncleanly(view)
     unsaved = next(iter(reports)).unsaved
     return replace(placement, resumed=tuple(sorted(unsaved.items())) if is_unclean else None)
+
+
+def _ended_uncleanly(view: ClusterMetadata) -> bool:
+    """A stop counts too, if it could not close a shard whose puts were not synced."""
+    run = view.run
+
+    def was_left_open(each: Placement) -> bool:
+        if each.complete_in == run.generation:
+            return each.resumed is not None
+        return bool(each.complete) and each.closed_at == NEVER and not each.synced
+
+    was_killed = bool(run.start_list) and run.start_list[-1].kind == "unclean"
+    return was_killed or any(map(was_left_open, view.placements.values()))
 
 
 def resumed(view: ClusterMetadata) -> dict[str, int]:
