@@ -1,6 +1,7 @@
 """In a job, one fault kills both of a shard's holders, as when srun aborts a step that they share.
 
 At most one of their machines crashes. So no put may be lost, and no other rank may get an error.
+That needs a coordinator that knows of a living broker. One that meets only new ones begins a job.
 """
 
 from random import Random
@@ -8,6 +9,7 @@ from random import Random
 from msgspec.structs import replace
 
 from tests.simulator import faults, tracing
+from tests.simulator.clock import sleep
 from tests.simulator.nemesis import scenario_of
 from tests.simulator.scenario import with_density
 
@@ -32,8 +34,12 @@ class AbortingNemesis(tracing.TracingNemesis):
     def _abort(self, _):
         world, random = self._world, self._random
         placements = [each for each in world.placements().values() if each.logged]
-        others = sum(broker.alive for broker in world.brokers.values()) - 2
-        if placements and others and world.calm and not world.spoiled:  # Or else a new job begins.
-            names = [holder.name for holder in random.choice(placements).holders]
-            rebooted = random.sample(names, random.randint(0, 1))
-            faults.abort_step(world, names, self._seconds(), rebooted)
+        if not (placements and world.calm and not world.spoiled):
+            return
+        names = [holder.name for holder in random.choice(placements).holders]
+        others = {holder.name for each in placements for holder in each.holders} - {*names}
+        if others:
+            seconds, rebooted = self._seconds(), random.sample(names, random.randint(0, 1))
+            faults.abort_step(world, names, seconds, rebooted)
+            if {*names} & {*world.names[:3]}:  # A seed's next life must not be left alone.
+                sleep(seconds + 1)

@@ -8,7 +8,7 @@ from gridlink.client.net.session import Session
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from gridlink.wire.lines import Line
-from tests.simulator import faults, scripting, unclean
+from tests.simulator import audit, faults, scripting, unclean
 from tests.simulator.broker import Broker
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.puppet import Puppet, joined, result
@@ -179,6 +179,21 @@ def test_a_holder_whose_write_fails_syncs_instead(fails, crashes, before, more):
         world.disks[HOLDERS[fails](world)].puts.room = 0
         put_steps(ocean, before + more, before)
         assert first_unsaved_after_a_crash(world, HOLDERS[crashes](world)) == before + more
+
+    play(story)
+
+
+def test_a_holder_that_could_not_write_the_snapshot_answers_no_retry():
+    """Its disk is full, so it is the source of an epoch only until the shard can leave it."""
+
+    def story(world, ocean):
+        put_steps(ocean, 2)
+        disk, far = world.disks[HOME], far_holder(world)
+        disk.full, put = True, ocean.put(2)
+        sleep(0.2)
+        faults.destroy_broker(world, far)
+        result(put)
+        assert audit.written([each for each in world.lives if each.alive], *OCEAN, 2) >= 2
 
     play(story)
 

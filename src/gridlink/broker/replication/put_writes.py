@@ -12,6 +12,7 @@ A holder whose write has failed closes the connection that the put came by. For 
 epoch, puts go by the log, and that holder syncs them.
 """
 
+import errno
 import logging
 import os
 from collections import deque
@@ -43,7 +44,7 @@ def origin_of(placement: Placement, history: int) -> Origin:
 
 
 class PutWrites:
-    """Either holder's writes in one epoch. Both disks have the epoch's first snapshot."""
+    """Either holder's writes in one epoch. They follow on from the epoch's first snapshot."""
 
     def __init__(self, epoch: ShardEpoch, puts: PutLog) -> None:
         self._epoch, self._writer = epoch, epoch.env.writer()
@@ -56,6 +57,8 @@ class PutWrites:
         self._unlogged = 0
         """How many synced puts this disk has yet to write. A retry of one must wait for that."""
         self.handlers: Handlers = {m.PutsSaved: self.free}
+        if not (disk := epoch.store.disk_state) or disk.log_index[0] < epoch.number:
+            self._writer.fail(errno.EIO)  # A source may begin an epoch though it cannot write that.
 
     @property
     def has_failed(self) -> bool:
