@@ -1,37 +1,74 @@
 # Writing a put in a job without a sync
 
-**State.** None of this is in the product, which still syncs every put in a job. Logs of puts, with native writers, work from end to end in
-[a patch](paths/put-logs.patch). **Begin there, with [what remains](#what-remains-before-it-may-be-the-default).** **It misses the aim:** the whole job's step is 163 ms, or 0.41 of the synced one.
-The small exchange meets its aim, at 0.14.
+**Problem.** A scheduler kills all of a job's processes when its first node fails, so two copies in memory are lost together. 0.7.0 therefore synced each put
+on two disks, and the whole job's step took 5.5 times YAC's. But a job's end kills processes, and not kernels. A put that two machines have *written* outlives
+any one machine's crash, with no sync.
 
-**Problem.** A scheduler kills all of a job's processes when its first node fails, so two copies in memory are lost together. 0.7.0 therefore syncs each put
-on two disks, and the whole job's step takes 5.5 times YAC's. But a job's end kills processes, and not kernels. A put that two machines have *written* outlives
-any one machine's crash, with no sync. The aim is 0.25 of the synced step, about 115 ms, and then YAC's 72 ms.
+**Choice.** Each holder appends each put to a log of puts, on a native thread, and no put waits for a sync. This entry has the rules, the options and the checks of safety.
 
-## What the patch builds
+## The rules
 
-It is rule 34 of the protocol, and `protocol/put_logs.m` is its model. The names in brackets are the variants that fail.
+They are rules 34 and 35 of the protocol, and `protocol/put_logs.m` is their model. The names in brackets are the variants that fail.
 
 1. **Far writes a put before it answers.** Its line thread hands the body to a writer thread, which sends `Stored`. (`far_answers_first`)
 2. **The rank then has near write it, and only then commits.** It sends `WritePut` on a second local connection. A line thread at near hands the slot to the same kind of writer.
    So no record is unjudged, and no reader sees a put that only one machine has written. The native put does all this in C. (`near_spared`)
-3. **Each holder has one writer and one series of files for a shard.** It begins a file every four steps. Near has both holders sync the shard every dozen steps, in the background.
-   A file is spent once both disks have its puts, and is then renamed and written over. (`freed_when_asked`, `freed_by_own_sync`)
-4. **With more than ten files unspent, puts are synced** until the disks have caught up. That bounds the files at about 48 steps.
-5. **A failed write closes the put's connection.** For the rest of the epoch, puts go by the log, and that holder syncs them. They must go by the log, since only an entry
+3. **Each holder has one writer and one series of files for a shard.** A file is spent once a later state covers its puts, and is then renamed and written over. (`freed_when_asked`, `freed_by_own_sync`)
+4. **With too many files unspent, puts are synced** until the disks have caught up. That bounds the files.
+5. **A failed write closes the put's connection.** Puts then go by the log, and that holder syncs them. They must go by the log, since only an entry
    makes that disk the newest. (`failure_ignored`, `failure_off_the_log`) A write that stalls is told to the ranks, and to the disk watch.
-6. **An epoch begins with both snapshots on disk, and only its own records count.** (`logs_dropped`, `old_logs`)
+6. **An epoch begins with both snapshots on disk, and only its own records count.** A source that could not write its snapshot counts as one whose write has failed. (`logs_dropped`, `old_logs`)
 7. **After an unclean end, the shard waits for both holders.** The source applies both logs to its state, and asks for the pieces that it lacks. A cursor moves up to its exact horizon.
    (`one_log`, `start_without_a_holder`)
+8. **If both holders die while the job goes on, the shard goes on with its ranks, provided that one is back on the same boot.** (`any_kernel`, `kernel_unheard`)
 
 For everything else, such a shard is one in memory. So its gets are native, and with `accept` or checkpoints they wait for no disk.
-`down` removes the files, a live `plan` and the check for room count them, and `doctor` times such a write. The manual and the promises are rewritten.
+`down` removes the files, `plan` and the check for room count them, and `doctor` times such a write.
 
 The writer is `wire/writer.h`, the files are in `broker/storage/put_log.py`, and the holders' part is `broker/replication/put_writes.py`.
 
-## Figures
+## When both holders die and their kernels live
 
-Timed in turns with main on 32 cores and one local disk, with `--in-job --accept`. Medians of three runs, with their range, in ms:
+In a large job, neighbours share one step of srun, and one node's reboot aborts that step. So one fault can kill both holders of a shard.
+A synced shard went on from its disks. A logged one counted as lost: every component started again, and one with no checkpoints ended the job.
+`test_the_brokers_of_an_aborted_step_start_again_in_place` showed that.
+
+The fact that nobody had recorded is whether a holder's kernel has lived. Each holder now has a `boot`: a digest of the kernel's boot id and the machine's name.
+A holder that returns with the same one, and with a sound state of the last epoch, has all that it acknowledged. The shard's next epoch then has `start = "logs"`.
+It reads what a rollback reads, but fences nobody and records no loss.
+
+| Option | Why not |
+| --- | --- |
+| Make each step of srun a failure domain | It covers only that cause, and not two brokers that the kernel kills for memory. With few steps, one node would hold a copy of every shard |
+| Always go on from the logs, and let living ranks find a gap | A rank that died with its machine cannot tell. Its replay would give a step two versions, with no loss on record (`any_kernel`) |
+| Record a loss anyway | It would later refuse a reader with checkpoints that has lost nothing |
+| Do the same when every broker dies | A coordinator that meets only new brokers cannot tell that from a requeued job on the same nodes. It begins a generation, and ranks that lived get `DataLost`. No put is lost |
+
+The logs have puts and nothing else, so each other write needed an answer:
+
+| Write | After a start from logs |
+| --- | --- |
+| Joins, vouches, schedules, checkpoints, `next_time` | They were synced already. A close now is too |
+| Cursors | They are old. A living rank says where it is when it attaches. A new life has its reads marked, up to its horizon |
+| Releases | They come again. Until then a holder keeps the logged steps, beyond `max_behind` |
+| A guest's coupling | It is wired before the puts are applied. Otherwise a guest that attached since the last sync would lack its first steps |
+
+A hole in both logs, or no whole file of horizons, makes the copy count as damaged. The shard is then lost, as if both machines had crashed.
+
+Random seeds of this fault (`--aborted`) found three bugs in about 500:
+
+- **The horizons were cleared, as after a power cut.** A living rank's get had been confirmed under the old ones, and returned with no horizon on disk.
+- **A holder with a full disk did not count.** So a shard was declared lost with every put at hand. The model showed that such a holder is enough alone, even if the other's disk is newer.
+- **A source that could not write its snapshot answered a retry,** when only the other holder had that put. That was a bug of rule 6, and needed no abort.
+
+A twin of a Slurm test found a fourth. A stop that could not close a shard counted as clean, so the next job did not say where its outputs went on.
+
+One fear was wrong. A rewind of a killed job's folder makes the next start ignore the logs, which are of an earlier history. But a rewind needs checkpoints of every producer
+that cannot begin anywhere, and those have synced all puts before the cut.
+
+## Figures of the first form
+
+These are from before the form landed, when it was "the patch". Timed in turns with the synced form on 32 cores and one local disk, with `--in-job --accept`. Medians of three runs, with their range, in ms:
 
 | | `whole_job`, a step | The brokers' processor time | The ranks' | `exchange small`, p50 | p99 |
 | --- | --- | --- | --- | --- | --- |
@@ -107,18 +144,24 @@ This does not count writeback. A file that is removed within half a minute may n
 | Far writes only for the first node's ranks | A put is then only in far's memory once near's machine crashes |
 | Map the file, so that the slot is the file | A quota would reach the model as SIGBUS |
 
-## What is tested
+## What is checked
 
 | | |
 | --- | --- |
-| The model | It holds for two steps and two losses, in 645,000 states, and for three steps and one loss, in 18.8 million. That takes five minutes. All ten variants are caught |
-| Random seeds | `python -m tests.simulator --job` puts any kind of run in a job, and drives the C writer's steps. The referee then counts a copy only once it is written, and lets one machine's crash take no put and refuse no reader. About 690 seeds in a job, of ten kinds, found one leak, which is fixed. Most ran before the last two fixes |
-| `tests/simulator/test_put_logs.py` | Each holder's crash, stall and failed write, for first and native puts. A stall of all disks, the bound, a stop, and the wait for an absent holder. Five mutations are noticed |
-| `tests/wire/test_put_writer.py` | The real thread on real files: order, failures, a takeover's mode, torn files and reuse. With the tests of a job's real brokers, they are clean under AddressSanitizer and UBSan |
-| Real processes | A killed job loses either holder's logs, and keeps 90 puts and their mean. The earlier trial of 130 steps holds without b0's or b1's logs, and gives no wrong value without any. Seven files of `tests/failover`, with 165 tests, passed with a job's variable set |
-| Existing tests | `make lint`, `tests/wire` and thirteen of the simulator's files pass. Of 76 tests of Slurm's losses, the first node, groups, a job and `doctor`, 62 pass, [three fail](#what-remains-before-it-may-be-the-default), and 11 were not reached |
+| The model | It holds for two steps and two losses, in 646,000 states, and for three steps and one loss, in about 19 million. All twelve variants are caught |
+| Random seeds | `python -m tests.simulator --job` puts any kind of run in a job, and drives the C writer's steps. The referee then counts a copy only once it is written, and lets one machine's crash take no put and refuse no reader |
+| `tests/simulator/test_put_logs.py`, `test_aborted_holders.py` | Each holder's crash, stall and failed write, for first and native puts. A stall of all disks, the bound, a stop, the wait for an absent holder, and both holders' deaths |
+| `tests/wire/test_put_writer.py` | The real thread on real files: order, failures, a takeover, torn files and reuse |
+| `python -m tests.chaos --job` | A record of every call, with inexact models, on ext4 that drops unsynced writes. `kill_job` crashes one machine and kills the rest, also beside a full, stuck or failed disk. The checker takes none of that for a power cut, so it allows no lost put and no refusal |
+| Under Slurm | The first node shuts down, loses power, or has its srun killed. Another node is lost, with and without `--no-kill` or a spare, with 345 MB unread on a file system that takes 20 MB/s. Every acknowledged put was there in the next job. One kernel ran all those nodes |
+| A folder of 0.7.0 | Its job was killed after 100 puts. This release found all 100, put 30 more, was killed and lost one holder's logs, and found all 130 |
 
-One existing test changed: `test_a_killed_srun_loses_no_put` no longer looks for the notice that each put is synced, since that notice is gone.
+Two Slurm tests lose both holders' machines, which is the promise that this design gives up. They now set `durability = "disk"`, and have twins for logged shards.
+
+## A true power cut
+
+**The question for separate machines:** does a put survive when one kernel truly loses its cache, and every process on the other machines is then killed?
+On one machine, a loop device only acts that out, and all holders share one kernel's writeback.
 
 ## What went wrong on the way
 
@@ -130,44 +173,9 @@ One existing test changed: `test_a_killed_srun_loses_no_put` no longer looks for
 - **A bad piece must not end a file.** A rank that has given a put up may change its slot while near copies it. The head has its own digest, so the reader steps over such a record.
 - **Readers went on five to nine reads early,** since their cursors on disk were as old as the last sync. One read is marked now. A reader with `lost_reads = "accept"` has no exact horizon, so it still repeats up to two dozen, all marked.
 
-## What remains before it may be the default
+## What is left out
 
-Applying the patch makes it the default, so do these first.
-
-**Three tests of `tests/slurm/test_slurm_losses.py` fail, and are unchanged**
-
-- `test_the_brokers_of_an_aborted_step_start_again_in_place` shows a true regression. One node's loss aborts a step that five brokers share, so both holders of a shard die of one fault.
-  A synced shard went on from its disks, with its ranks. A logged one counts as lost, and every component starts again from its checkpoint. One with no checkpoints would end the job.
-  At first the job always ended, until a silent holder could be replaced once its partner had ended. The fix is to start from disks and logs within the generation, with no fence, when a
-  holder is back on the same boot of the same host. That needs the boot's id in the placement, cursors that may be a dozen steps behind living ranks, and the model and a simulated fault first.
-- `test_spares_replace_both_holders_of_a_synced_shard` and `test_puts_that_cannot_be_replayed_outlive_both_their_holders` lose both holders' machines, which is the promise that this design gives up.
-  They should set `durability = "disk"`, and get twins for logged shards, with a second reader. With that setting the first passes.
-  The second fails on three cores even without the patch, where 0.7.0 passes: its viewer seems to make all its reads in the first job. So it says nothing about the patch yet.
-
-**Speed**
-
-1. Find the missing 50 ms. Time the whole job for 288 steps with `STEPS_A_SYNC` at 12 and 24, with `_SPARE_FILES` at 0, and with no sync and no bound. The last is unsafe, and shows the floor. Record the disk's bytes and the kernel's dirty pages.
-2. If the sync is the cause, write a *base* into the log instead: the frozen state and its totals, unsynced, naming its pieces by digest. Sync only when old pieces pin files.
-   The joiner must then offer its base, since the source's machine may be the one that crashed. `protocol/unsynced.m` has those rules.
-3. With checkpoints, let a full file become the kept copy by one `fdatasync`. That would bring the 4.4 bytes to an estimated 2.5.
-4. Time checkpoints, `"fail"`, `"prevent"`, `exchange blocks`, and 128 ranks to a broker, where one writer for a shard may be too few. Then rewrite `docs/performance.md`, and the README's line on jobs.
-
-**Safety**
-
-5. On NFS, a killed writer's last bytes may reach the server after the next job has read its files. Nothing waits for that. Each write is followed by `fstat`, which should flush it there, at the price of a sync. Neither was tried.
-   An eviction loses unsynced bytes before any write fails, and the manual must say so.
-6. The writer notices an heir only by the file's mode. On a file system with no modes it must check the name too, as `FolderDisk` does.
-7. A true power cut on separate machines, and a chaos record with killed jobs, and with stalled, full and failing disks. Chaos has no job mode yet. Nobody but the author has read the patch.
-8. `repro/jobs/24` and `28` were not run, and nor was a folder that 0.7.0 left after a killed Slurm job, beyond the stored fixtures.
-9. The whole suite, with the rest of `tests/slurm`, `tests/oasis` and the upgrade tests. ThreadSanitizer has not seen the writer. `doctor`'s new finding and the plan's new count have no tests of their own.
-
-**Room and memory**
-
-10. Recovery holds every logged piece in memory, spent ones too: up to 48 steps. It should list them, and read only those that it applies.
-11. A file ends only at a tick, so one may hold more than four steps, and the plan's 48 is no strict bound for fast steps. `plan` without `--dir` does not count the files.
-12. After one failed write, a shard syncs its puts until its next epoch, though the disk may have room again.
-13. Near has one more connection for each rank, which `doctor`'s limit of open files does not count.
-
-## What the model leaves out
-
-`put_logs.m` has one rank and one output. It has no totals, readers, writes other than puts, torn records, stalls, evictions or lost disks, and it takes a kill to flush every living kernel.
+- `put_logs.m` has one rank and one output. It has no totals, readers, writes other than puts, torn records, stalls, evictions or lost disks, and it takes a kill to flush every living kernel.
+- No parallel file system was tried. On NFS, each write is followed by `fstat`, which should send it to the server. That is safe, but may cost as much as a sync.
+  On Lustre and GPFS, a reader's lock should make a living writer's kernel flush. An eviction discards unsynced bytes before any write fails, and counts as that machine's crash.
+- ThreadSanitizer has not seen the writer.
