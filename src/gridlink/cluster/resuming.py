@@ -14,7 +14,9 @@ from gridlink.wire import messages as m
 from gridlink.wire.records import NEVER, Placement
 
 
-def with_resumed(view: ClusterMetadata, placement: Placement, reports: Iterable[m.Ready]) -> Placement:
+def with_resumed(
+    view: ClusterMetadata, placement: Placement, reports: Iterable[m.Ready]
+) -> Placement:
     """For a shard's first active epoch in a generation. Both holders report the same state."""
     is_unclean = _ended_uncleanly(view)
     unsaved = next(iter(reports)).unsaved
