@@ -358,6 +358,11 @@ gridlink_status gridlink_component(gridlink_link *link, const char **component) 
                          link);
 }
 
+gridlink_status gridlink_member(gridlink_link *link, int *member, int *members) {
+    return gridlink_call(take_several, &(places){"ii", {member, members}}, "member", "(O&)",
+                         handle_of, link);
+}
+
 gridlink_status gridlink_rank(gridlink_link *link, int *rank, int *ranks) {
     return gridlink_call(take_several, &(places){"ii", {rank, ranks}}, "rank", "(O&)", handle_of,
                          link);

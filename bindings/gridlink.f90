@@ -75,6 +75,7 @@ module gridlink
     procedure :: vouch, detach, detached, repeated, part_fraction, coverage, levels => link_levels
     procedure :: abort => link_abort, component => link_component
     procedure :: rank => link_rank, ranks => link_ranks
+    procedure :: member => link_member, members => link_members
     procedure, private :: attach_one, attach_several
     procedure, private :: join_one, join_several, put_int32, put_int64, get_int32, get_int64
     procedure, private :: checkpoint_due_int32, checkpoint_due_int64
@@ -494,6 +495,25 @@ contains
     address = c_null_ptr
     call settle(c_component(link%handle, address), status)
     call copy_text(address, component)
+  end function
+
+  !> Its member of the ensemble, from 0, or -1 in a component that has one copy.
+  integer function link_member(link, status)
+    class(gridlink_link), intent(in) :: link
+    integer, intent(out), optional :: status
+    integer(c_int) :: member, members
+    member = -1
+    call settle(c_member(link%handle, member, members), status)
+    link_member = member
+  end function
+
+  integer function link_members(link, status)
+    class(gridlink_link), intent(in) :: link
+    integer, intent(out), optional :: status
+    integer(c_int) :: member, members
+    members = 0
+    call settle(c_member(link%handle, member, members), status)
+    link_members = members
   end function
 
   integer function link_rank(link, status)

@@ -203,6 +203,8 @@ GRIDLINK_CHECKED gridlink_attach(gridlink_link **link, const char *name, const c
 /* The component's name lasts until the link is closed. */
 GRIDLINK_CHECKED gridlink_component(gridlink_link *link, const char **component);
 GRIDLINK_CHECKED gridlink_rank(gridlink_link *link, int *rank, int *ranks);
+/* Its member of the ensemble, from 0, or -1 in a component that has one copy; and their number. */
+GRIDLINK_CHECKED gridlink_member(gridlink_link *link, int *member, int *members);
 /* Lets this rank's saved puts be read, although a replay differed and no put or get follows. */
 GRIDLINK_CHECKED gridlink_vouch(gridlink_link *link);
 /* Tells whoever waits for this rank why it is slow. An empty reason takes that back. */

@@ -283,6 +283,12 @@ module gridlink_c
       type(c_ptr), intent(inout) :: component
     end function
 
+    integer(c_int) function c_member(link, member, members) bind(c, name="gridlink_member")
+      import
+      type(c_ptr), value :: link
+      integer(c_int), intent(inout) :: member, members
+    end function
+
     integer(c_int) function c_rank(link, rank, ranks) bind(c, name="gridlink_rank")
       import
       type(c_ptr), value :: link

@@ -18,6 +18,7 @@ from gridlink.client.net.discovery import RunLocator
 from gridlink.cluster.metadata import COMMON, PUBLIC, ClusterMetadata
 from gridlink.cluster.rewinding import Gap, choose_cut, cuts_with, refuse_lost
 from gridlink.config.cuts import most_cuts
+from gridlink.config.members import written_name
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, RunStopped, Timeout
 from gridlink.grids.arrays import Bools
@@ -252,11 +253,12 @@ def rewind(
     history: int | None = None,
     check: Callable[[ClusterMetadata, int], None] = lambda view, cut: None,
     patience: float = math.inf,
+    by_itself: bool = False,
 ) -> tuple[int, ClusterMetadata]:
     """Begin a new history, unless the run has left this one. Gives the cut, and the run before.
 
     `check` is given those two before anything changes, and may raise. `patience` shortens the wait
-    for each shard's first answer.
+    for each shard's first answer. A supervisor's rewind is `by_itself`, and brings no member back.
     """
     timeout = _REWIND + folder.manifest().run.lost
     before = browse(folder, timeout)
@@ -277,11 +279,11 @@ def rewind(
     cut = choose_cut(before, wanted, cuts_with(before, gaps, schedules))
     check(before, cut)
     latest = before.last_cut() if wanted is None else None
-    _ask(folder, m.Rewind(1, cut, before.run.history, latest), timeout)
+    _ask(folder, m.Rewind(1, cut, before.run.history, latest, by_itself), timeout)
     after = browse(folder, timeout)
     made = after.run.rewinds[before.run.history :]
     if not made and latest not in (None, after.last_cut()):
-        return rewind(folder, wanted, history, check, patience)
+        return rewind(folder, wanted, history, check, patience, by_itself)
     if not made or (history is None and made != (cut,)):  # A late request is answered too.
         raise GridlinkError(
             f"The rewind to t={cut} is not on record: another came first, or the coordinator has "
@@ -357,12 +359,18 @@ def plan(folder: RunFolder, timeout: float = 10) -> PlanReport:
 
 
 def grid(folder: RunFolder, component: str, grid_name: str = "", timeout: float = inf) -> Grid:
-    """A component's grid, from its ranks' registrations. It waits until they have all joined."""
+    """A component's grid, from its ranks' registrations. It waits until they have all joined.
+
+    A member that was lost before it had joined is taken to have another member's.
+    """
     deadline = time.monotonic() + timeout
     while time.monotonic() < deadline:
         view = browse(folder, max(10, folder.manifest().run.lost))
         if component not in view.components:
             raise ConfigError(f"The run has no component {component}.")
+        if view.is_lost(component) and view.components[component].registration != "sealed":
+            copies = (n for n in view.spec.components if written_name(n) == written_name(component))
+            component = next(name for name in copies if not view.is_lost(name))
         if failure := view.failure(component):
             raise failure.error()
         with suppress(Timeout):

@@ -384,6 +384,7 @@ def enter(
             parts = {part: opened(PartInput, each) for part, each in served.parts.items()}
             inputs[name] = MergedInput(served, parts, registration.grids[coupling.input.grid])
         elif isinstance(coupling, StackedCoupling):
+            present[name] = coupling = replace(coupling, lost=session.lost_at)
             members = [opened(Input, part.with_all_versions()) for part in coupling.parts]
             inputs[name] = StackedInput(coupling, dict(enumerate(members)))
         elif isinstance(coupling, BetweenCoupling):
@@ -405,7 +406,7 @@ def enter(
         _initial, session, present, kept, bool(run.start), all_cells if spec.ranks > 1 else None
     )
     link = make_link(locator.folder, run, spec, registration, session, outputs, inputs, initial)
-    link.couplings = present
+    link.couplings, link._lost_members = present, session.lost_at
     return link
 
 

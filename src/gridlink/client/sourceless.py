@@ -15,7 +15,9 @@ def sourceless_ranks(
     view, ranks, reached = browse(folder, timeout), set[int](), set[int]()
     inputs = inputs_of(view.specs, component) if component in view.specs else {}
     for part in inputs[input].each_part() if input in inputs else ():
-        if (key := part.key) not in view.couplings:
+        if (key := part.key) not in view.couplings or not view.has_member(
+            part, since or part.first
+        ):
             continue
         seams, bodies = seam_reads(part).items(), []
         for seam in 0, *(seam for seam, reads in seams if since is not None and since < reads.stop):

@@ -50,9 +50,9 @@ def why_futile(
     if not ((job := view.run.job) and job.end):
         return None
     for name in sorted(exited):
-        spec, record = view.specs[name], view.components[name]
+        record = view.components[name]
         cut = next_due(cut_period(view.spec), job.begin)
-        counts = spec.checkpoint_every and (spec.outputs or not record.detached)
+        counts = name in view.checkpointing_names()
         if counts and record.checkpoint < cut:
             return Failure(
                 "UsageError",

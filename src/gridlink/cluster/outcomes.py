@@ -75,6 +75,7 @@ class Outcomes:
                     time = max(rank.inputs.get(each.name, 0), each.first)
                     limit = limits.get((each.producer, each.input.output), m.ANY)
                     is_due = time < (run.end or m.ANY) and each.exists(time)
+                    is_due = is_due and view.has_member(each, time)
                     if is_due and each.window(time)[1] < limit:
                         found[each.name] = rank.inputs.get(each.name, 0)
             return found

@@ -21,7 +21,7 @@ from gridlink.cluster.pace import Pace
 from gridlink.cluster.policy import table
 from gridlink.cluster.policy.exits import LEAST_PATIENCE
 from gridlink.cluster.policy.facts import Facts, Rank, Survey
-from gridlink.cluster.policy.turn import Act, Replace
+from gridlink.cluster.policy.turn import Act, GiveUp, Replace
 from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.resuming import resumed
 from gridlink.cluster.write_batcher import WriteBatcher
@@ -246,6 +246,9 @@ class JobSupervision:
             return None
         if isinstance(act, Replace):
             self._brokers.appoint_heir(*act)
+            return None
+        if isinstance(act, GiveUp):
+            self._registry.give_up_member(*act)
             return None
         if isinstance(act, m.Restart):
             return self._registry.restart(act)

@@ -133,7 +133,7 @@ class Launcher(ABC):
 
     def rewind(self) -> int:
         """Go back to the latest cut, unless another launcher just has. Gives the cut."""
-        return admin.rewind(self.folder, None)[0]
+        return admin.rewind(self.folder, None, by_itself=True)[0]
 
     def losses(self, timeout: float) -> m.Losses:
         losses = admin.losses(self.folder, timeout, self._via)

@@ -277,7 +277,7 @@ class PerMachineLauncher(Launcher):
 
     def rewind(self) -> int:
         self.check_past(self.run.lost)
-        admin.rewind(self.folder, None, self._restarts.get(REWINDS))
+        admin.rewind(self.folder, None, self._restarts.get(REWINDS), by_itself=True)
         return admin.browse(self.folder, self.run.lost, COMMON).run.rewinds[-1]
 
     def models_past_cut(self, timeout: float) -> set[str]:

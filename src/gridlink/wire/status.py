@@ -1,6 +1,6 @@
 """What the coordinator tells about a run. `gridlink status --json` prints a `Status`."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import cached_property
 from typing import Literal
 
@@ -113,7 +113,24 @@ class ComponentStatus(Struct, kw_only=True):
     restart_time: int = 0
     restarted_with: list[str] = []
     detached: bool = False
+    """No more steps are kept for it. That holds for a lost member too."""
+    is_lost: bool = False
+    """Its member has been given up."""
     guest: bool = False
+
+
+class LostMember(Struct, frozen=True):
+    """A member of the ensemble that has been given up."""
+
+    member: int
+    cause: str
+    cut: int | None = None
+    """The run goes on from here without it. It is None until the run has gone back."""
+
+    def text(self, label: Callable[[int], str]) -> str:
+        """For people. `label` spells out a model time."""
+        since = "is being given up" if self.cut is None else f"is lost from {label(self.cut)} on"
+        return f"Member {self.member} {since}: {self.cause}"
 
 
 class Cause(Struct, kw_only=True):
@@ -136,6 +153,7 @@ class Status(Struct, kw_only=True, dict=True):
     generation: int = 0
     rewinds: tuple[int, ...] = ()
     """The cut of each rewind that the run has had, in order."""
+    lost_members: tuple[LostMember, ...] = ()
     resumed: dict[str, int] = {}
     """If this job follows an unclean end: by "component.output", the first put that it lacked."""
     causes: list[Cause] = []

@@ -202,6 +202,11 @@ def component(joined: int) -> tuple[str]:
     return (_live(joined).link.component,)
 
 
+def member(joined: int) -> tuple[int, int]:
+    link = _live(joined).link
+    return -1 if link.member is None else link.member, link.members
+
+
 def rank(joined: int) -> tuple[int, int]:
     link = _live(joined).link
     return link.rank, link.spec.ranks

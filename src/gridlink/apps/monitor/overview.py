@@ -84,6 +84,7 @@ def overview(run: RunSpec, status: Status) -> Overview:
     )
     causes = delaying_causes(run, status, models=False)
     findings = _findings(status, causes, len(placed) - two_copies)
+    findings += [Finding("slow", text) for text in lost_members(status)]
     return Overview(
         run=status.run,
         findings=[Finding(each.severity, with_dates(each.text, run)) for each in findings],
@@ -96,6 +97,10 @@ def overview(run: RunSpec, status: Status) -> Overview:
         two_copies=two_copies,
         votes=_votes(status),
     )
+
+
+def lost_members(status: Status) -> list[str]:
+    return [each.text("t={}".format) for each in status.lost_members]
 
 
 def is_placed(rank: RankStatus) -> bool:
@@ -204,8 +209,13 @@ def _progress(
         sypd=sypd(run, ranks, recent=True),
         shares=shares_of(total_timing(ranks)),
         inputs=[each for each in inputs if each.consumer == component.name],
-        role="detached" if component.detached else "guest" if component.guest else "",
+        role=_role(component),
     )
+
+
+def _role(component: ComponentStatus) -> str:
+    roles = {"lost": component.is_lost, "detached": component.detached, "guest": component.guest}
+    return next(filter(roles.get, roles), "")
 
 
 def _findings(status: Status, causes: Sequence[Cause], exposed: int) -> list[Finding]:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 
 import msgspec
 from rich.console import Group, RenderableType
@@ -10,10 +11,10 @@ from rich.live import Live
 from rich.text import Text
 
 from gridlink import RunHandle
-from gridlink.apps.monitor.overview import Overview, Progress, overview
+from gridlink.apps.monitor.overview import Overview, Progress, lost_members, overview
 from gridlink.apps.monitor.text import console, figure, plain, table
 from gridlink.apps.polling import ON_SCREEN, interval
-from gridlink.errors import RunStopped, Timeout
+from gridlink.errors import ConfigError, RunStopped, Timeout
 from gridlink.status import SEEDS, BrokerStatus, Status
 
 _STYLES = {"well": "green", "slow": "yellow", "fault": "bold red"}
@@ -21,9 +22,12 @@ _STYLES = {"well": "green", "slow": "yellow", "fault": "bold red"}
 
 def live_status(handle: RunHandle, timeout: float = 10) -> Status:
     if handle.stopped:
+        lost = list[str]()
+        with suppress(ConfigError):
+            lost = lost_members(handle.last_status()) if handle.spec().members else []
         raise RunStopped(
             f"The run in {handle.path} is stopped. `gridlink report` tells how it went, "
-            "and `gridlink up` resumes it."
+            "and `gridlink up` resumes it." + "".join(f"\nIn its last job: {text}" for text in lost)
         )
     return handle.status(timeout=timeout)
 

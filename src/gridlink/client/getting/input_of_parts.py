@@ -54,8 +54,11 @@ class InputOfParts(Generic[Whole, Part]):
         if self.cursor.next is not None:
             return self.cursor.next
         held, every = self._held, self.coupling.input.every
-        times = {each: held[each] if each in held else each.next_time() for each in self.cursors}
-        times = {each: time for each, time in times.items() if time < each.until}
+        times: dict[ReadCursor, int] = {}
+        for each in sorted(self.cursors, key=lambda each: -each.until):
+            # A lost member's brokers may never answer, so it is asked only while it is needed.
+            if min(times.values(), default=0) < each.until:
+                times[each] = held[each] if each in held else each.next_time()
         if self.cursor.is_detached:  # Some parts may be past a get that failed.
             return min(times.values())
         # A lost machine may leave one part past the read that was under way, and another short

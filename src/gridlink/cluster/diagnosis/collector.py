@@ -116,7 +116,7 @@ class WaitCollector:
 
     def _healthy(self, paces: set[Pace]) -> bool:
         """A small run is cheap to survey, and so has its waits explained at once."""
-        records = self._view.components.values()
+        records = (r for name, r in self._view.components.items() if not self._view.is_lost(name))
         return (
             (len(self._brokers.known) > membership.FEW or self._view.spec.ranks > _FEW_RANKS)
             and paces - {"none"} == {"steady"}

@@ -31,6 +31,7 @@ def overview(
 ) -> Status:
     status = Status(run=view.spec.name, generation=view.run.generation, causes=causes)
     status.rewinds, status.resumed = view.run.rewinds, resumed(view)
+    status.lost_members = view.run.lost_members
     names = sorted(brokers.known, key=natural_order)
     status.brokers = [_broker(brokers, name, name == coordinator) for name in names]
     absent = set(awaited(view, brokers))
@@ -65,11 +66,16 @@ def overview(
                 time=min(times, default=None),
                 restart_time=view.restart_time(name),
                 restarted_with=record.restarted_with,
-                detached=record.detached,
+                detached=record.detached or view.is_lost(name),
+                is_lost=view.is_lost(name),
                 guest=record.guest is not None,
             )
         )
-    status.inputs = [_input(coupling, by_component) for coupling in view.couplings.values()]
+    status.inputs = [
+        _input(each, by_component)
+        for each in view.couplings.values()
+        if view.lost_from(each) is None
+    ]
     return status
 
 
@@ -78,7 +84,8 @@ def progress(view: ClusterMetadata, brokers: Membership) -> ProgressSummary:
     running = [
         name
         for name, record in view.components.items()
-        if record.registration == "open" and not (record.fault or record.detached)
+        if record.registration == "open"
+        and not (record.fault or record.detached or view.is_lost(name))
     ]
     parts = [broker.progress for broker in brokers.live()]
     running += [name for part in parts for name in part.running]

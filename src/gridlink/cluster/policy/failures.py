@@ -1,10 +1,10 @@
-"""What follows when a task crashes or hangs: a restart, a drop, or the job's end."""
+"""What follows when a task crashes or hangs: a restart, a drop, a lost member or the job's end."""
 
 import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from gridlink.cluster.policy import exits, machines
+from gridlink.cluster.policy import exits, machines, members
 from gridlink.cluster.policy.diagnosis import Diagnosis, diagnose
 from gridlink.cluster.policy.turn import Turn
 from gridlink.wire import messages as m
@@ -108,6 +108,7 @@ def _why_starved(turn: Turn, failure: _Failure) -> str:
     """Why a restart is useless, if it failed in a wait and one of its producers is given up."""
     producers = {read.producer for read in turn.spec(failure.task).inputs.values()}
     gone = [task.key for task in turn.tasks_in("dropped") if task.component in producers]
+    gone = [key for key in gone if not turn.facts.view.is_lost(key[0])]
     is_starved = gone and failure.ending.complaint
     return f"A restart would wait for {task_name(gone[0])} again." if is_starved else ""
 
@@ -182,10 +183,16 @@ def _drop_optional(turn: Turn, failure: _Failure) -> None:
 
 
 def _give_up(turn: Turn, failure: _Failure, reason: str) -> None:
-    """End the job, and name the root cause. A next job may mend a wait that no crash explains."""
+    """End the job or lose a member, and name the root cause.
+
+    A next job may mend a wait that no crash explains.
+    """
     complaint = failure.ending.complaint
     if not complaint:
-        return turn.end(FAILED, f"{reason} {failure.ending.advice}".strip(), failure.crash)
+        reason = f"{reason} {failure.ending.advice}".strip()
+        if failure.found.error == "Deadlock":  # All who wait get it, so it blames no member.
+            return turn.end(FAILED, reason, failure.crash)
+        return members.lose_member_or_end(turn, reason, failure.crash)
     named = [
         tries.last
         for name, tries in turn.record.tries.items()

@@ -51,6 +51,8 @@ class FalseEnds:
         for coupling in self._couplings if ended else ():
             if coupling.producer != producer or coupling.consumer in detached:
                 continue
+            if coupling.member in {each.member for each in status.lost_members}:
+                continue
             unput = min(rank.outputs.get(coupling.input.output, 0) for rank in ended)
             is_whole = producer in self._models and unput >= self._their_end
             if is_whole or coupling.consumer in self._models:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection
 from itertools import groupby
 
-from gridlink.cluster.policy import exits, failures, machines, stragglers
+from gridlink.cluster.policy import exits, failures, machines, members, stragglers
 from gridlink.cluster.policy.facts import Facts
 from gridlink.cluster.policy.turn import Act, Turn
 from gridlink.cluster.resuming import say_resumed
@@ -180,5 +180,6 @@ RULES: tuple[Callable[[Turn], None], ...] = (
     exits.finish_tasks,
     mind_time_limit,
     stragglers.mind_stragglers,
+    members.drop_lost_members,
     start_pending,
 )

@@ -28,7 +28,14 @@ class Replace(NamedTuple):
     job: int
 
 
-Act = m.Relaunch | m.Exited | m.Detach | m.RollBack | m.Restart | Replace
+class GiveUp(NamedTuple):
+    """This member is to be lost at the next rewind."""
+
+    member: int
+    cause: str
+
+
+Act = m.Relaunch | m.Exited | m.Detach | m.RollBack | m.Restart | Replace | GiveUp
 """A change to the coordinator's other records. It is committed together with the job's."""
 _KEPT_LINES = 200
 

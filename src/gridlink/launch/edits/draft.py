@@ -205,6 +205,7 @@ class Edit:
                 rewinds=rewinds,
                 start_list=view.run.start_list,
                 needs_rewind=view.run.needs_rewind,
+                lost_members=view.run.lost_members,
             )
         }
         for shard, epoch in stored_run.epochs.items():

@@ -80,6 +80,7 @@ class Level:
             self.puts[name] = {output: self._next_put(name, output) for output in spec.outputs}
         for coupling in self.inputs.values():
             self._find_reads(coupling)
+            self._refuse_reads_of_a_lost_member(coupling)
         self._refuse_lost_puts()
         self.goes_on = {name: self._goes_on(name) for name in self.known}
         """The time at which each component does."""
@@ -211,6 +212,16 @@ class Level:
             self.reads[key] = Reads(*[min(first_wanted(coupling, 0, c) for c in cursors)] * 3)
         self.idle[key] = {} if moves else {r: at for r, at in own.items() if r not in sourced}
 
+    def _refuse_reads_of_a_lost_member(self, coupling: Coupling) -> None:
+        """Steps are carried over by their producer's next join, and it will make none."""
+        view, unread = self._view, self.reads[coupling.key].unfinished
+        is_owed = view.has_member(coupling, unread) and view.components[coupling.consumer].is_fed
+        if is_owed and view.is_lost(coupling.producer) and not view.is_lost(coupling.consumer):
+            raise ConfigError(
+                f"{coupling.consumer} has yet to get the steps of {coupling.producer} at "
+                f"t={unread}, and that member is lost. First let a job make that read."
+            )
+
     def _positions(self, coupling: Coupling, ranks: dict[int, RankState]) -> dict[int, Position]:
         """A power cut sets cursors back, to reads that were made and have been released since."""
         floors = {rank: feed.floor for rank, feed in self.stored_run.feeds(coupling).items()}
@@ -274,6 +285,7 @@ class Level:
         if old.checkpoint_every:
             return self._view.restart_time(name)
         inputs = [each for each in self._view.couplings.values() if each.consumer == name]
+        inputs = [each for each in inputs if self._view.lost_from(each) is None] or inputs
         staying = [each for each in inputs if each.key in self.inputs]
         puts, reads = self.puts[name], [*map(self._unread, staying or inputs)]
         if not new.checkpoint_every:
@@ -319,6 +331,7 @@ class Level:
     def _time(self) -> int:
         view, specs = self._view, self.run.components
         active = [n for n in self.known if specs[n].outputs or not view.components[n].detached]
+        active = [name for name in active if not view.is_lost(name)]
         restarts = {
             self.goes_on[name]: name
             for name in active

@@ -41,7 +41,8 @@ def progress(level: Level) -> Progress:
     unput = {name: max(time, latest + 1) for name, time in unput.items()}
     reads, end = dict(level.reads), max(unput.values(), default=0)
     for key, coupling in couplings(view.spec.components).items():
-        if not view.components[coupling.consumer].is_fed:  # It awaits no saved step.
+        is_over = not view.has_member(coupling, reads[key].oldest if key in reads else end)
+        if is_over or not view.components[coupling.consumer].is_fed:  # It awaits no saved step.
             reads[key] = Reads(*[coupling.first_from(end)] * 3)
     period = cut_period(run)
     cuts = [level.time, *due_times(period, level.time, end + period)] if period else []

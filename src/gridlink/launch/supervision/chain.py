@@ -96,10 +96,11 @@ def _noted(folder: RunFolder) -> tuple[int, int]:
 def _progress(run: RunSpec, status: Status) -> tuple[int, str]:
     """A number that grows with what the next job need not repeat, and what to say if it has not."""
     detached = {component.name for component in status.components if component.detached}
+    lost = {component.name for component in status.components if component.is_lost}
     names = {
         name
         for name, spec in run.components.items()
-        if spec.checkpoint_every and (spec.outputs or name not in detached)
+        if spec.checkpoint_every and (spec.outputs or name not in detached) and name not in lost
     }
     if times := [(c.restart_time, c.name) for c in status.components if c.name in names]:
         time, name = min(times)

@@ -86,4 +86,4 @@ class LastReads:
 
     def _is_saved(self, part: Coupling, t: int) -> bool:
         unsaved = self._unsaved.get((part.producer, part.input.output), 0)
-        return part.exists(t) and part.window(t)[1] < unsaved
+        return part.exists(t) and part.keeps(part.window(t)[1]) and part.window(t)[1] < unsaved

@@ -91,7 +91,7 @@ class Loop:
     def _rewind(self, history: int) -> None:
         """If a machine is lost meanwhile, only another report can have it replaced."""
         try:
-            admin.rewind(self._folder, None, history, patience=self._for_a_shard)
+            admin.rewind(self._folder, None, history, patience=self._for_a_shard, by_itself=True)
             self._for_a_shard = _FOR_A_SHARD
         except (Timeout, PeerLost, PeerStalled):
             self._for_a_shard *= 2

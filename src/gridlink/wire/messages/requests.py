@@ -53,6 +53,8 @@ class RegisterRankReply(Reply):
     """The rank has, for good, while others of its component read on."""
     launch: int = 0
     """As in `Join`."""
+    lost_at: dict[int, int] = {}
+    """As in `RunRecord`."""
 
 
 class AttachGuest(Request):
@@ -141,6 +143,8 @@ class Rewind(Command):
     history: int
     latest: int | None = None
     """If given, the last cut must still be this: a model may remove the files of earlier ones."""
+    by_itself: bool = False
+    """A supervisor asks for it, and no user."""
 
 
 class DeclareRole(Request):
