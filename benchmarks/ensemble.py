@@ -5,7 +5,8 @@ One more component reads the oceans' mean and spread once a day. `gridlink run` 
 this host, and every rank checks every value that it gets.
 
 The figure is the processor time of the timed steps, in all ranks and brokers, divided by the
-members and the steps. It leaves out the time in which ranks make and check values.
+members and the steps. It leaves out the time in which ranks make and check values. The member
+alone is not charged for the ranks of the two shared components.
 """
 
 import argparse
@@ -199,7 +200,8 @@ def main() -> None:
     alone, together = measure(options, 1), measure(options, options.members)
     for figures in alone, together:
         print(json.dumps({name: round(value, 2) for name, value in figures.items()}))
-    print(f"A member costs {together['total_ms'] / alone['total_ms']:.2f} times as much as alone.")
+    ratio = together["total_ms"] / (alone["total_ms"] - alone["shared_ms"])
+    print(f"A member costs {ratio:.2f} times as much as alone.")
 
 
 if __name__ == "__main__":

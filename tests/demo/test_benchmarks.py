@@ -160,3 +160,8 @@ def test_an_exchange_lasts_from_the_first_start_to_the_last_end():
 def test_a_wrong_value_fails_a_benchmark():
     with pytest.raises(SystemExit, match="1 values were wrong"):
         Result.of("test", Workload(), np.zeros((1, WARM_UP + 1, 2)), 1).show(as_json=True)
+
+
+def test_a_tiny_ensemble_has_no_wrong_value_and_its_members_calls_are_native():
+    *_, together, _ = printed_by("ensemble --members 3 --ranks 2 --rows 8 --steps 48").splitlines()
+    assert json.loads(together)["native_share"] > 0

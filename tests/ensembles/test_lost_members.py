@@ -1,9 +1,15 @@
 """With `min_members`, a member that fails for good is given up at the last cut."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import gridlink
+from gridlink.apps.archive.dropped import require_saved_reads
+from gridlink.config.coupling import inputs_of
+from gridlink.config.runfile import parse
 from tests.harness import cli, results
 from tests.support.ensembles.jobs import (
     DAY,
@@ -164,6 +170,16 @@ def test_a_guest_misses_a_lost_member_and_the_member_cannot_join(start_run):
         assert guest.coverage("sea").shape == (3, 2, 4)
     assert frame["sst"].mask.all(axis=(1, 2)).tolist() == [False, True, False]
     assert frame["sst"][2].data == pytest.approx(members_at(2 * DAY, {})[2], rel=1e-13)
+
+
+def test_a_guest_archiver_owes_the_reads_that_the_other_members_have_saved():
+    run = parse(LOSING)
+    sea = replace(inputs_of(run.components, "archiver")["sea"], lost={1: DAY})
+    unsaved = {"ocean@0.surface": 2 * DAY, "ocean@1.surface": DAY, "ocean@2.surface": 2 * DAY}
+    handle, link = Mock(unsaved_at_stop=lambda _: unsaved), Mock(couplings={"sea": sea})
+    require_saved_reads(handle, link, {"sea": 3 * DAY})
+    with pytest.raises(gridlink.DataLost, match="before this guest had archived sea at t=172800"):
+        require_saved_reads(handle, link, {"sea": 2 * DAY})
 
 
 def test_machines_that_share_a_job_lose_a_member_together(start_run):

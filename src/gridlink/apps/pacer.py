@@ -28,13 +28,9 @@ class Pacer:
 
     def await_put(self, coupling: Coupling, t: int) -> None:
         """Return once some producer rank has put all that the read at `t` holds."""
-        if isinstance(coupling, MergedCoupling):
-            for part in coupling.parts.values():
+        if isinstance(coupling, MergedCoupling | StackedCoupling):
+            for part in coupling.parts_in(t):
                 self.await_put(part, t)
-            return
-        if isinstance(coupling, StackedCoupling):
-            for member in coupling.members_in(t):
-                self.await_put(coupling.parts[member], t)
             return
         last, pause = coupling.window(t)[1], 0.02
         while self._unput.get(coupling.name, 0) <= last:

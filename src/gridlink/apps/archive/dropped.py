@@ -15,7 +15,7 @@ def require_saved_reads(handle: RunHandle, link: Link, due: Mapping[str, int] | 
     reads = {name: c.first for name, c in link.couplings.items()} if due is None else due
     unsaved = handle.unsaved_at_stop(link) if reads else {}
     for name, t in reads.items():
-        if all(_may_be_saved(unsaved, part, t) for part in link.couplings[name].each_part()):
+        if all(_may_be_saved(unsaved, part, t) for part in link.couplings[name].parts_in(t)):
             read = f"its next read of {name}" if due is None else f"{name} at t={t}"
             doubt = ", if its puts were saved" * (unsaved is None or due is None)
             raise DataLost(

@@ -116,6 +116,7 @@ class Ranks:
             or any(
                 rank.ended and rank.outputs.get(part.input.output, 0) <= part.window(t)[1]
                 for part in consumer.couplings[name].each_part()
+                if part.member not in {each.member for each in status.lost_members}
                 for rank in status.ranks
                 if rank.component == part.producer
             )

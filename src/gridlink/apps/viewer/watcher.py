@@ -155,7 +155,8 @@ def _sighting(run: RunSpec, status: Status) -> Sighting:
     held = {name for cause in causes for name in cause.waiters}
     held |= {r.component for r in status.ranks if is_placed(r) and not r.holders}
     standstill = None
-    if closed(status) >= {name for name, spec in run.components.items() if spec.outputs}:
+    lost = {each.name for each in status.components if each.is_lost}
+    if closed(status) | lost >= {name for name, spec in run.components.items() if spec.outputs}:
         standstill = _FINISHED
     elif sum(broker.state != "down" for broker in status.brokers) < 2:
         standstill, held = _FEW_BROKERS, {each.name for each in status.components}
