@@ -1,6 +1,6 @@
 """What the coordinator tells about a run. `gridlink status --json` prints a `Status`."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import cached_property
 from typing import Literal
 
@@ -127,9 +127,8 @@ class LostMember(Struct, frozen=True):
     cut: int | None = None
     """The run goes on from here without it. It is None until the run has gone back."""
 
-    def text(self, label: Callable[[int], str]) -> str:
-        """For people. `label` spells out a model time."""
-        since = "is being given up" if self.cut is None else f"is lost from {label(self.cut)} on"
+    def __str__(self) -> str:
+        since = "is being given up" if self.cut is None else f"is lost from t={self.cut} on"
         return f"Member {self.member} {since}: {self.cause}"
 
 

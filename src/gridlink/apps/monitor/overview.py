@@ -84,7 +84,7 @@ def overview(run: RunSpec, status: Status) -> Overview:
     )
     causes = delaying_causes(run, status, models=False)
     findings = _findings(status, causes, len(placed) - two_copies)
-    findings += [Finding("slow", text) for text in lost_members(status)]
+    findings += [Finding("slow", str(each)) for each in status.lost_members]
     return Overview(
         run=status.run,
         findings=[Finding(each.severity, with_dates(each.text, run)) for each in findings],
@@ -97,10 +97,6 @@ def overview(run: RunSpec, status: Status) -> Overview:
         two_copies=two_copies,
         votes=_votes(status),
     )
-
-
-def lost_members(status: Status) -> list[str]:
-    return [each.text("t={}".format) for each in status.lost_members]
 
 
 def is_placed(rank: RankStatus) -> bool:

@@ -11,7 +11,7 @@ from rich.live import Live
 from rich.text import Text
 
 from gridlink import RunHandle
-from gridlink.apps.monitor.overview import Overview, Progress, lost_members, overview
+from gridlink.apps.monitor.overview import Overview, Progress, overview
 from gridlink.apps.monitor.text import console, figure, plain, table
 from gridlink.apps.polling import ON_SCREEN, interval
 from gridlink.errors import ConfigError, RunStopped, Timeout
@@ -22,12 +22,13 @@ _STYLES = {"well": "green", "slow": "yellow", "fault": "bold red"}
 
 def live_status(handle: RunHandle, timeout: float = 10) -> Status:
     if handle.stopped:
-        lost = list[str]()
+        lost = ""
         with suppress(ConfigError):
-            lost = lost_members(handle.last_status()) if handle.spec().members else []
+            for each in handle.last_status().lost_members if handle.spec().members else ():
+                lost += f"\nIn its last job: {each}"
         raise RunStopped(
             f"The run in {handle.path} is stopped. `gridlink report` tells how it went, "
-            "and `gridlink up` resumes it." + "".join(f"\nIn its last job: {text}" for text in lost)
+            "and `gridlink up` resumes it." + lost
         )
     return handle.status(timeout=timeout)
 

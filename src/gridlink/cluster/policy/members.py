@@ -5,7 +5,6 @@ the member had put since then, right or wrong.
 """
 
 from gridlink.cluster.policy.turn import GiveUp, Turn
-from gridlink.cluster.rewinding import say_lost
 from gridlink.config.members import member_of
 from gridlink.wire.job import FAILED, Crashed
 
@@ -33,5 +32,5 @@ def drop_lost_members(turn: Turn) -> None:
         tasks = [t for t in turn.tasks_in("pending") if member_of(t.component) == each.member]
         if tasks and each.cut is not None:
             if turn.record.is_starting_over:
-                turn.say(say_lost(each))
+                turn.say(str(each))
             turn.finish(tasks, "dropped")
