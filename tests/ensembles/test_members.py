@@ -9,7 +9,7 @@ import xarray
 from gridlink import OutOfRange, Timeout, UsageError
 from gridlink.client.putting.output import Output
 from gridlink.errors import ReplayMismatch
-from tests.harness import PATIENCE
+from tests.harness import PATIENCE, gridlink_command
 from tests.support.browser import browser, expect, figures, page, start_viewer, visit  # noqa: F401
 from tests.support.compiling import build
 from tests.support.stories import GRID, globe
@@ -187,3 +187,38 @@ def test_the_viewer_shows_the_mean_the_spread_and_a_member(story, page):  # noqa
         page.locator("#member").select_option(choice)
         expect(page.locator("#subtitle")).to_contain_text(f"{choice} · level 2")
         expect(figures(page).first).to_contain_text(figure)
+
+
+def test_members_are_archived_on_other_levels_at_stations(story, tmp_path):
+    labels = {"cf_role": "timeseries_id"}
+    places = {
+        "lon": ("site", [30.0, 200], {"standard_name": "longitude", "units": "degrees_east"}),
+        "lat": ("site", [-60.0, 10], {"standard_name": "latitude", "units": "degrees_north"}),
+        "name": ("site", ["south", "east"], labels),
+    }
+    xarray.Dataset(places, attrs={"featureType": "timeSeries"}).to_netcdf(tmp_path / "sites.nc")
+    run = story(f"""
+        run = {{ members = 3, end = 10 }}
+        [components.ocean]
+        per_member = true
+        ranks = 1
+        outputs.out = {{ every = 10, fields.x.levels = {{ values = [0, 100], units = "m" }} }}
+        [components.archiver]
+        ranks = 1
+        grid = "{tmp_path}/sites.nc"
+        [components.archiver.inputs.sea]
+        from = "ocean.out"
+        fields.x.levels = {{ values = [25, 50, 75], units = "m" }}
+        fields.mean = {{ from = "x", across = "mean", levels = {{ values = [50], units = "m" }} }}
+    """)
+    archiver = run.start(gridlink_command("archive", "--component", "archiver"))
+    for member in range(3):
+        with run.link(f"ocean@{member}") as ocean:
+            ocean.put("out", 0, {"x": Y[member]})
+    archiver.result()
+    (file,) = (run.dir / "archive").glob("sea_*.nc")
+    found, (top, bottom) = xarray.load_dataset(file), np.moveaxis(Y[..., [0, 2], [0, 3]], 1, 0)
+    assert found.x.dims == ("time", "member", "level_3", "station")
+    wanted = np.stack([top + share * (bottom - top) for share in (0.25, 0.5, 0.75)], axis=1)
+    np.testing.assert_allclose(found.x[0], wanted, rtol=1e-13)
+    np.testing.assert_allclose(found["mean"][0, 0], wanted[:, 1].mean(axis=0), rtol=1e-13)

@@ -1,0 +1,55 @@
+# Ensembles
+
+**Problem.** On 0.7.0, ten members with a filter and a mean took a generated run file of 120 lines. One bad member ended the run.
+A merge gave a mean of at most 32 members, and no spread. Users of DART, CIME and FATES ask for all three.
+
+**Decision.** A run file's ensemble is expanded into plain components, outputs and inputs when the file is resolved
+(`config/ensembles.py`). The reader's ranks stack the members' frames. A lost member is one more entry in the run's record.
+
+## Where the members live
+
+| Option | For | Against | Chosen |
+| --- | --- | --- | --- |
+| Plain components, `ocean@3` | No message, shard file or protocol model changes. Restarts, rewinds, edits and native calls work as they are | Each member has its own schedule. On ne30 and NEMO's 1° grid that cost the brokers 0.7 s and 57 MB a member | Yes |
+| One component whose ranks are dealt to members | One schedule | Checkpoints, restarts and credit are by component, so each would need a second key | No |
+| Members as levels of one field | A reader makes one get | All members would have to put in one call | No |
+
+An input of all members has the parts `prior.0`, `prior.1` and so on, as a merge has. Everything that already took an input's
+name to end at its first dot needed no change. `InputOfParts` now has the rules that both share: all parts or none, and where a new life begins.
+
+`across` is a key of each part's field, which brokers ignore. So an edit of it makes a version, as an edit of `method` does, with no new code.
+The price is that `sst`, its mean and its spread are regridded three times. The reader's ranks do that, and it was not worth a second mechanism.
+
+The spread takes two passes. With values of 1e6 that differ by 1e-3, a sum of squares keeps no digit, and the test has just those.
+
+## Losing a member
+
+The plan called a loss "a rewind and an edit". An edit needs stopped brokers, so each of the three launchers would have had to
+stop and start a job in its middle. Instead, `RunRecord.lost_members` is committed with the rewind, and all else follows from reading it:
+
+- The member's couplings get the `last_put` that a detached reader's have. They hold no producer, and keep what the cut needs.
+  So a rewind to that cut can bring the member back, with its lagged and half-summed steps.
+- Cuts no longer wait for its components, and the policy drops their tasks.
+- A reader's cursor for that member has an end, and the frame has the member missing from there on.
+- A single component still puts for the member, with every cell masked. Leaving the put out would have needed exceptions in
+  checkpoints, vouching and the verdict on exits.
+
+The policy records its decision before the rewind, with no cut yet. Several shares can then count the members that are left, and
+the next job's first rewind completes the loss if this job dies in between. Only a user's rewind brings a member back. A supervisor's must
+not, or `recover = "together"` would revive it at each crash.
+
+## What went wrong on the way
+
+- **A branch hung.** After an edit, a producer's saved steps can be read only once it has joined again, and a lost member never does.
+  The archiver asked that member for its oldest read. It now asks only while the other members' position shows that it needs to.
+  An edit is refused while such a read is really owed.
+- **A deadlock lost an innocent member.** Every rank that waits gets `Deadlock`, so the first to exit was blamed. It now ends the job.
+- **A guest archiver could miss its last read in silence.** At a stop it asked whether all parts of that read were saved, and a lost member's never are.
+- `--monthly` with `across` is refused. The month's mean of daily spreads is not the spread of the monthly means, and the totals have no members.
+
+Eight further trials killed a broker, or the whole job, between the decision and a few seconds after the rewind. Every read and file was right.
+
+## Left as it is
+
+A bug that all members share loses one after the other, each with a rewind, until too few are left. Telling that apart from
+bad luck would be a guess, so the manual says to rewind once the bug is mended.
