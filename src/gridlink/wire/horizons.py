@@ -61,9 +61,10 @@ class Horizons(Struct, omit_defaults=True):
         self.exact |= {n: e for n, e in other.exact.items() if e > self.exact.get(n, (0, -1))}
         self.unknown = max(self.unknown, other.unknown)
 
-    def with_read(self, name: str, generation: int, time: int) -> "Horizons":
-        """The news that a rank has the rows of this read. Its earlier reads still count."""
-        return Horizons(exact={name: (generation, max(time, self.exact.get(name, (0, -1))[1]))})
+    def with_reads(self, reads: Gets, generation: int) -> "Horizons":
+        """The news that ranks have the rows of these reads. Their earlier reads still count."""
+        last = {name: max(t, self.exact.get(name, (0, -1))[1]) for name, t in reads.items()}
+        return Horizons(exact={name: (generation, time) for name, time in last.items()})
 
     def last_reads(self) -> Gets:
         exact = {name: time for name, (_, time) in self.exact.items() if time >= 0}

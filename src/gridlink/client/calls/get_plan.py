@@ -20,7 +20,7 @@ from gridlink.regrid import _apply
 from gridlink.util import signals
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
-from gridlink.wire.segment import ALARM, RETURNED
+from gridlink.wire.segment import ALARM, ARRIVED, RETURNED, SECURED
 
 
 class GetPlan(_calls.Get):
@@ -56,6 +56,9 @@ class GetPlan(_calls.Get):
         self.every, self.patience = flow.coupling.input.every, flow.source.patience
         self.note_word = word = flow.cursor.word
         self.receipt_word, self.alarm_word = word + RETURNED, word + ALARM
+        self.awaits_disks, self.own_words = flow.securing.is_needed, rank.segment.words
+        self.arrived_word, self.secured_word = word + ARRIVED, word + SECURED
+        self.arrival_alarm_word = word + ARRIVED + ALARM
 
         addressed = rank.session.addressed
         self.confirm = template(addressed(m.ConfirmLife(self._name, 0)), "time", "ticket")

@@ -63,7 +63,7 @@ class Input:
         self.builds_ahead = self.wants_building = False
         self.next_frame: Frame | None = None
         self._confirmation = Confirmation(session)
-        self._securing = Securing(session, self._name)
+        self.securing = Securing(session, self._name)
         self._unconfirmed: tuple[int, Frame] | None = None
         """An attachment, and the frame of a get that timed out on it for want of only that."""
         self._note_in: RankSegment | None = None
@@ -80,7 +80,8 @@ class Input:
         cursor = self.cursor
         return bool(
             self.source
-            and not (self._session.old_grid or self._securing.is_needed)
+            and not self._session.old_grid
+            and (not self.securing.is_needed or self.securing.is_watched(cursor.word))
             and cursor.noted_in
             and cursor.noted_in is self._session.segment
             and (cursor.next or 0) >= cursor.offered
@@ -119,8 +120,8 @@ class Input:
         self._unconfirmed, built_at = (session.attachment, frame), self._now()
         poll = session.poll(self._name, time)
         try:
-            if self._securing.is_needed:
-                self._securing.wait(time, deadline, poll)
+            if self.securing.is_needed:
+                self.securing.wait(time, deadline, poll)
             self._confirmation.wait(began, deadline, poll)
         finally:
             self.waited += self._now() - built_at

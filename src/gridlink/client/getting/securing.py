@@ -4,6 +4,7 @@ from gridlink.client.net.pending_call import PendingCall
 from gridlink.client.net.poll import Poll
 from gridlink.client.net.session import Session
 from gridlink.wire import messages as m
+from gridlink.wire.segment import SECURED
 
 
 class Securing:
@@ -19,6 +20,11 @@ class Securing:
         """A synced shard has each read on its disks already."""
         lost_reads = self._session.lost_reads
         return lost_reads == "prevent" or (lost_reads == "fail" and not self._session.is_synced)
+
+    def is_watched(self, word: int) -> bool:
+        """Whether near has secured a read of this attachment, and so looks for the next in it."""
+        segment = self._session.segment
+        return segment is not None and segment.words[word + SECURED] > 0
 
     def wait(self, time: int, deadline: float, poll: Poll) -> None:
         """Once the read's rows have come. Raises what a get can."""

@@ -156,6 +156,12 @@ class Get:
     note_word: int
     receipt_word: int
     alarm_word: int
+    awaits_disks: bool
+    """Whether near must secure each read."""
+    own_words: object
+    arrived_word: int
+    arrival_alarm_word: int
+    secured_word: int
     patience: float
     is_used: bool
     """Since the plans were granted."""

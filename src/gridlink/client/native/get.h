@@ -3,6 +3,8 @@
 /* As in wire/inbox.py. */
 enum { PENDING = 1, READY = 2, STATE = 3 };
 
+static const double DISK_PATIENCE = 0.25; /* seconds */
+
 typedef struct {
     PyObject_HEAD
     Rank *rank;
@@ -12,8 +14,10 @@ typedef struct {
     PyObject *program, *finish, *conversion, *pool, *fingerprint, *planes, *frame_type, *frame_state, *fraction_of;
     Number time, every, note_word, receipt_word, alarm_word, lines, width, tag_in_line, window_first, window_last;
     Number unreturned, awaited, expected, expected_by;
+    PyObject *own_words; /* the segment's */
+    Number arrived_word, arrival_alarm_word, secured_word;
     double patience, began, expected_until;
-    char is_used, builds_in_place, is_untold;
+    char awaits_disks, is_used, builds_in_place, is_untold;
 } Get;
 
 /* One read in the making. */
@@ -60,15 +64,14 @@ static bool expect_reads(Rank *rank, Number until) {
 
 static bool is_open(const Get *get) { return load_word(word_at(get->rank, get->note_word)) == get->time; }
 
-static bool sleep_on_tag(Get *get, const Read *read, double seconds) {
-    const int64_t *board = PyArray_DATA((PyArrayObject *)get->board);
-    if (!run_handlers(get->rank)) return false;
-    if (is_simulated(get->rank))
-        return succeeded(PyObject_CallMethod(get->rank->system, "sleep_on", "OnLd", get->board_words,
-                                             (Py_ssize_t)(read->tag_at - board), (Number)read->tag, seconds));
+/* While a word has this value. It is one of `words`, which lie in `array`. */
+static bool sleep_on(Rank *rank, PyObject *words, void *array, const int64_t *word, Number value, double seconds) {
+    const Py_ssize_t at = word - (int64_t *)PyArray_DATA((PyArrayObject *)array);
+    if (!run_handlers(rank)) return false;
+    if (is_simulated(rank)) return succeeded(PyObject_CallMethod(rank->system, "sleep_on", "OnLd", words, at, value, seconds));
     const struct timespec timeout = {seconds, 1e9 * (seconds - (time_t)seconds)};
     Py_BEGIN_ALLOW_THREADS
-    syscall(SYS_futex, (uint32_t *)read->tag_at + PY_BIG_ENDIAN, FUTEX_WAIT, (uint32_t)read->tag, &timeout, NULL, 0);
+    syscall(SYS_futex, (uint32_t *)word + PY_BIG_ENDIAN, FUTEX_WAIT, (uint32_t)value, &timeout, NULL, 0);
     Py_END_ALLOW_THREADS
     return true;
 }
@@ -83,7 +86,8 @@ static bool await_bundles(Get *get, Read *read, double deadline) {
         if (!MAY_STOP(rank, reading, "line") || load_word(line) != get->time) return false;
         if ((read->tag & STATE) == READY) break;
         const double left = deadline - now(rank);
-        if ((read->tag & STATE) != PENDING || left <= 0 || !sleep_on_tag(get, read, left)) return false;
+        if ((read->tag & STATE) != PENDING || left <= 0) return false;
+        if (!sleep_on(rank, get->board_words, get->board, read->tag_at, read->tag, left)) return false;
     }
     if (!(read->rows = PyList_New(PyTuple_GET_SIZE(get->bundles)))) return false;
     for (Py_ssize_t k = 0; k < PyTuple_GET_SIZE(get->bundles); k++) {
@@ -246,6 +250,26 @@ static bool copy_back(Read *read) {
     return fields != NULL;
 }
 
+/* Asks near to secure the read, whose rows have come. `broker/replication/arrivals.py` is the other end. */
+static bool ask_for_disks(Get *get) {
+    Rank *rank = get->rank;
+    if (!MAY_STOP(rank, reading, "arrived")) return false;
+    store_word(word_at(rank, get->arrived_word), get->time + 1);
+    return get->time + 1 < load_word(word_at(rank, get->arrival_alarm_word)) || say(rank, rank->near, get->noted, &get->time);
+}
+
+/* It sees no socket meanwhile, so a long wait is left to Python. */
+static bool await_disks(Get *get) {
+    Rank *rank = get->rank;
+    const int64_t *word = word_at(rank, get->secured_word);
+    for (const double deadline = now(rank) + DISK_PATIENCE;;) {
+        const int64_t secured = load_word(word);
+        if (secured > get->time) return true;
+        const double left = deadline - now(rank);
+        if (!is_open(get) || left <= 0 || !sleep_on(rank, get->own_words, rank->words, word, secured, left)) return false;
+    }
+}
+
 /* Steps 3 to 5, up to the note. Until that, whatever goes wrong leaves the read unread and `out` unchanged. */
 static bool fetch(Get *get, Read *read, PyObject *out, PyObject *keep) {
     Rank *rank = get->rank;
@@ -255,7 +279,7 @@ static bool fetch(Get *get, Read *read, PyObject *out, PyObject *keep) {
     if (!is_expected(get) && !say(rank, rank->far, get->confirm, (Number[]){get->time, ++rank->ticket})) return false;
     const bool have_come = get->board == Py_None ? await_packets(get, read, deadline) : await_bundles(get, read, deadline);
     rank->times->waited += Py_MAX(now(rank) - get->began, 0);
-    if (!have_come) return false;
+    if (!have_come || (get->awaits_disks && !ask_for_disks(get))) return false;
 
     /* 4. Build the frame. If that is to be done in `out`, only pin its rows. */
     if (read->into) store_word(word_at(rank, rank->pinned_word), get->time + 1);
@@ -265,9 +289,10 @@ static bool fetch(Get *get, Read *read, PyObject *out, PyObject *keep) {
     if (read->tag_at && load_word(read->tag_at) != read->tag) return false;
     if (!MAY_STOP(rank, reading, "word") || !is_open(get)) return false;
 
-    /* 5. Wait for far's confirmation, and let the model's own code refuse the frame. */
+    /* 5. Wait for any disks and for far's confirmation, and let the model's own code refuse the frame. */
     const double built = now(rank);
-    const bool is_confirmed = is_expected(get) ? has_no_news(rank) : await_answer(rank, rank->far, get->okay, deadline);
+    const bool is_secured = !get->awaits_disks || await_disks(get);
+    const bool is_confirmed = is_secured && (is_expected(get) ? has_no_news(rank) : await_answer(rank, rank->far, get->okay, deadline));
     rank->times->waited += Py_MAX(now(rank) - built, 0);
     if (!is_confirmed) return false;
     if (!read->into && (out != Py_None || keep != get->unchanged)) {
