@@ -4,6 +4,8 @@ import pytest
 
 from gridlink.client import admin
 from gridlink.errors import GridlinkError
+from tests.harness import wait_until
+from tests.support.launch.scripts import job, notes, write
 from tests.support.launch.supervising import supervise
 from tests.support.stories import GRID, pair, put
 
@@ -84,3 +86,38 @@ def test_a_rewind_that_another_has_overtaken_does_not_succeed(start_run, monkeyp
     monkeypatch.setattr(admin, "choose_cut", overtaken)
     with pytest.raises(GridlinkError, match="t=0 is not on record"):
         admin.rewind(run.folder, 0)
+
+
+REPLAYING_OCEAN = """
+with join() as link:
+    for t in link.times(10):
+        link.put("out", t, {"x": [float(t)]})
+        if t == 20:
+            until("never")
+"""
+PLAIN_READER = """
+with join() as link:
+    try:
+        for t in range(link.next_time("ocean"), 200, 10):
+            link.get("ocean", t)
+            if t == 20:
+                once("read")
+    except gridlink.DataLost as error:
+        if "lost_reads" in str(error):
+            note(1)
+        raise
+"""
+
+
+def test_a_reader_that_is_refused_after_both_holders_are_lost_ends_the_job_at_once(start_run):
+    ocean = {"command": "python ocean.py", "checkpoint_every": 100}
+    run = start_run("run.end = 200\n" + pair(ocean, {"command": "python air.py"}), up=False)
+    write(run, ocean=REPLAYING_OCEAN, air=PLAIN_READER)
+    supervisor = job(run, "--brokers", 5, "--simulate-machines", "--restarts", 5)
+    wait_until((run.path / "read").exists)
+    for name in (holders := run.holders("ocean")):
+        run.pause_broker(name)
+    run.kill_broker(*holders)
+    assert supervisor.wait() == 1, supervisor.output
+    assert "A restart would meet the same DataLost." in supervisor.output
+    assert "gridlink rewind" in supervisor.output and notes(run, "air") == [1]

@@ -67,6 +67,46 @@ def test_either_disk_has_the_puts_that_a_reader_has_built_on(call, lost):
     play(story, call)
 
 
+def close_during_an_exception(link):
+    try:
+        raise LookupError
+    except LookupError:
+        link.close()
+
+
+@pytest.mark.parametrize("closer", [OCEAN, AIR], ids=["producer", "reader"])
+def test_so_it_has_after_a_close_during_an_exception(closer):
+    def story(world, *_):
+        result(world.ranks[closer].begin(close_during_an_exception))
+        assert first_unsaved_after_a_power_cut(world, HOME) == STEPS
+
+    play(story)
+
+
+@pytest.mark.parametrize("lost", ["near", "far"])
+def test_so_it_has_after_the_command_that_detaches_a_reader(lost):
+    def story(world, *_):
+        with holding(world, m.PutsSynced) as held:
+            world.clock.later(3, lambda: held[0].release())  # Notices come meanwhile.
+            began = world.clock.now
+            admin.detach(world.folder, "air")
+            assert world.clock.now >= began + 3
+        disk = HOME if lost == "near" else far_holder(world)
+        assert first_unsaved_after_a_power_cut(world, disk) == STEPS
+
+    play(story)
+
+
+def test_that_command_detaches_at_once_and_fails_if_the_disks_never_answer():
+    def story(world, *_):
+        with holding(world, m.PutsSynced):
+            with pytest.raises(errors.NotSaved, match=r"air is detached, but .* on two disks"):
+                admin.detach(world.folder, "air", timeout=60)
+            assert world.records("component/").components["air"].detached
+
+    play(story)
+
+
 @pytest.mark.parametrize("read", [{"every": 2, "reduce": "mean"}, {"every": 4, "lag": 1}])
 def test_a_checkpoint_needs_the_last_put_of_its_last_read(read):
     def story(world, ocean, air):

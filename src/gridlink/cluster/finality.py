@@ -12,6 +12,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from gridlink.cluster.membership import TICK, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
@@ -38,7 +40,8 @@ class _Topic(NamedTuple):
 @dataclass(eq=False)
 class _Wait:
     peer: Peer
-    request: Request
+    request: Request | m.Detach
+    generation: int
     then: Callable[[], object]
     since: int
     topics: set[_Topic]
@@ -88,9 +91,30 @@ class Finality:
         else:
             shard = self._registry.ranks(component).shards[request.rank]
             topics |= {_Topic(component), _Topic(component, own_shard=shard)}
-        wait = _Wait(peer, request, then, self._brokers.ticks, topics)
+        self._begin(_Wait(peer, request, request.generation, then, self._brokers.ticks, topics))
+
+    def after_detach(self, peer: Peer, detach: m.Detach, then: Callable[[], object]) -> None:
+        """The same for `gridlink detach`. That has taken effect, since it may have to free a disk.
+
+        A rank that detaches itself has waited before, and a power cut drops every guest.
+        """
+        view, spec = self._view, self._view.spec.components.get(detach.component)
+        is_covered = spec is None or detach.life or view.spec.recovers_together
+        producers = {read.producer for read in spec.inputs.values()} if spec else set()
+        topics = {
+            _Topic(name, own_shard=shard)
+            for name in producers
+            if not is_covered and view.components[name].registration != "open"
+            for shard in view.components[name].shards
+        }
+        if topics:
+            self._begin(_Wait(peer, detach, view.run.generation, then, self._brokers.ticks, topics))
+        else:
+            then()
+
+    def _begin(self, wait: _Wait) -> None:
         self._waits[wait] = None
-        for topic in sorted(topics):
+        for topic in sorted(wait.topics):
             self._queued.setdefault(topic, []).append(wait)
             self._advance(topic)
 
@@ -134,6 +158,7 @@ class Finality:
         return {
             (wait.request.component, wait.request.rank): self._why(placement)
             for wait, placement in self._awaited().items()
+            if not isinstance(wait.request, m.Detach)
         }
 
     def _advance(self, topic: _Topic) -> None:
@@ -182,11 +207,14 @@ class Finality:
 
     def _refusal(self, wait: _Wait) -> Failure | None:
         """Shards that have gone back to their disks would answer for puts that they have lost."""
-        return self._view.run.refusal(wait.request.generation)
+        return self._view.run.refusal(wait.generation)
 
     def _end(self, wait: _Wait, failure: Failure | None) -> None:
         if wait in self._waits:
             del self._waits[wait]
+            if failure and isinstance(wait.request, m.Detach):
+                text = f"{wait.request.component} is detached, but {failure.text}"
+                failure = replace(failure, text=text)
             if failure:
                 wait.peer.send(m.Failed(wait.request.ticket, failure))
             else:

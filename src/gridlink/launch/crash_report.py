@@ -7,11 +7,13 @@ from pathlib import Path
 
 from gridlink.errors import GridlinkError
 from gridlink.launch.tasks import Task
+from gridlink.wire.horizons import ACCEPT_LOSSES
 from gridlink.wire.job import Exit
 
 _SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
 _OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)\))?")
 """Not as a waiting rank logs it of another. The time is that of the call."""
+_REFUSED = re.compile(rf"\bDataLost: .* give (\S+) {ACCEPT_LOSSES}")
 CONTROLLER_AWAY = (
     r"(?:Unable to contact slurm controller|Socket timed out|Zero Bytes were|standby mode"
     r"|Communication \w+ failure|Message \w+ failure|Protocol authentication error"
@@ -108,6 +110,7 @@ def exit_of(crash: Crash, output: str, is_ok: bool = False) -> Exit:
         errors=_own_errors(crash, output)[-_MOST_ERRORS:],
         is_from_outside=crash.killer in _FROM_OUTSIDE,
         lacks_steps="DataLost: " in crash.words,
+        refused=next(reversed(_REFUSED.findall(crash.words)), ""),
         is_unlaunched=crash.was_not_launched,
         unreached=sorted(unreached(crash.words)),
         advice=crash.advice,

@@ -12,6 +12,8 @@ from msgspec import Struct
 from gridlink.config.coupling import Coupling
 
 _UNBOUNDED = 1 << 62
+ACCEPT_LOSSES = 'lost_reads = "accept"'
+"""It follows the reader's name in a refusal. No restart of that reader can help."""
 
 Gets = dict[str, int]
 """A read's time, by `gets_name`."""

@@ -180,6 +180,8 @@ class Exit(Struct, frozen=True, kw_only=True):
     """It was killed by a signal that no bug raises."""
     lacks_steps: bool = False
     """Its output tells of `DataLost`."""
+    refused: str = ""
+    """The reader which that error refuses for having read a lost step, if it does."""
     is_unlaunched: bool = False
     """The scheduler did not start it, so the model is not at fault."""
     unreached: list[str] = []

@@ -9,7 +9,7 @@ from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.exchange.cursors import CursorReporter
 from gridlink.config.coupling import Coupling
 from gridlink.wire import messages as m
-from gridlink.wire.horizons import LostFrom, gets_name
+from gridlink.wire.horizons import ACCEPT_LOSSES, LostFrom, gets_name
 from gridlink.wire.report import Failure
 
 
@@ -41,7 +41,7 @@ class LostReads:
             f"a power cut, or the loss of two brokers, took {coupling.producer} rank {source}'s "
             f"puts from t={put} on, and {reader} rank {rank} may have read them. Their replay may "
             f"have other values. Stop the run, and go back to t={put} or earlier with `gridlink "
-            f'rewind`. Or, to keep what it has read and go on, give {reader} lost_reads = "accept".'
+            f"rewind`. Or, to keep what it has read and go on, give {reader} {ACCEPT_LOSSES}."
         )
         return Failure("DataLost", text, coupling.producer, source, put)
 

@@ -74,7 +74,7 @@ class Caller:
 
     def _receive(self, _: Connection, message: m.Message | None, body: Body | None) -> None:
         self.is_heard |= isinstance(message, m.Pong)
-        if isinstance(message, m.Reply) and self.reply is None:
+        if isinstance(message, m.Reply) and type(message) is not m.Notice and self.reply is None:
             self.reply, self.body = message, body
 
 
