@@ -120,6 +120,8 @@ def _why_not_again(turn: Turn, failure: _Failure) -> str:
         return _CANNOT_RESTART
     if found.error and not (found.doubtful or needs_rewind):
         return f"A restart would meet the same {found.error}."
+    if ending.refused == task.component and not needs_rewind:
+        return "A restart would meet the same DataLost."
     if NO_ROOM in ending.complaint:
         return "A restart would wait for the same consumer."
     if task.restarts >= turn.record.terms.restarts:
