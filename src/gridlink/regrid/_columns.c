@@ -7,7 +7,7 @@
 
 #include "block.h"
 
-enum { TILE = 256 };
+enum { TILE = 520 }; /* With a power of two, a column's levels would all fall in one set of the cache. */
 
 typedef struct {
     int32_t first;   /* its first plane */
@@ -20,6 +20,14 @@ typedef struct {
     double *shares; /* of layers only */
 } Result;
 
+/* What a tile's columns have so far of one wanted layer. */
+typedef struct {
+    double low[TILE], high[TILE];  /* its bounds, times the sign */
+    double first[TILE], last[TILE]; /* the levels that `extend` prolongs, or else none of them */
+    double sum[TILE], filled[TILE], empty[TILE], least[TILE], most[TILE];
+    int64_t valid[TILE]; /* at the present level; as wide as the rest, so that they vectorise */
+} Layer;
+
 typedef struct {
     Arena arena;
     Block piece;
@@ -30,18 +38,23 @@ typedef struct {
     int layers, extend;
     /* Of the present tile: */
     size_t start, rows;
-    double *height;        /* [height][row] */
+    double *height;        /* [height][row], times the sign */
     double sign[TILE];     /* 1 if the column rises, -1 if it falls, 0 if it is invalid */
     int32_t *above;        /* [wanted][row]: the first height that is not below it */
     double *weight;        /* [wanted][row]: that height's; 1 if it is on it, or NaN outside */
     /* Of its present field: */
-    uint8_t *valid;        /* [level][row] */
+    uint8_t *valid;        /* [level][row], if it has gaps */
     bool has_gaps;
     int32_t first[TILE], last[TILE]; /* its valid levels, which `extend` prolongs */
+    Layer *layer;
 } Job;
 
 INLINE double height_at(const Job *job, size_t k, size_t row) {
-    return job->sign[row] * job->height[k * TILE + row];
+    return job->height[k * TILE + row];
+}
+
+INLINE void prefetch(const char *tile, int width) {
+    for (int at = 0; at < TILE * width; at += LINE) __builtin_prefetch(tile + at);
 }
 
 VECTORISED static void load_heights(Job *job) {
@@ -57,8 +70,7 @@ VECTORISED static void load_heights(Job *job) {
             Plane plane = piece->planes[job->along + k];
             const char *values = piece->values[job->along + k] + job->start * plane.width;
             const char *mask = mask_of(piece, plane.mask);
-            for (size_t at = 0; at < TILE * plane.width; at += LINE)
-                __builtin_prefetch(values + TILE * plane.width + at, 0, 2);
+            if (k + 1 < job->heights) prefetch(piece->values[job->along + k + 1] + job->start * plane.width, plane.width);
             if (plane.width == 8) memcpy(now, values, rows * 8);
             else for (size_t row = 0; row < rows; row++) now[row] = load(values, row, 4);
             for (size_t row = 0; mask && row < rows; row++) now[row] = mask[job->start + row] ? now[row] : NAN;
@@ -69,30 +81,37 @@ VECTORISED static void load_heights(Job *job) {
         }
     }
     const double *top = job->height + (job->heights - 1) * TILE;
+    bool all_rise = true;
     for (size_t row = 0; row < rows; row++) {
         double sign = job->heights == 1 ? 1 : rises[row] - falls[row];
         job->sign[row] = isfinite(job->height[row]) && isfinite(top[row]) ? sign : 0;
+        all_rise &= job->sign[row] == 1;
     }
+    for (size_t k = 0; !all_rise && k < job->heights; k++)
+        for (size_t row = 0; row < rows; row++) job->height[k * TILE + row] *= job->sign[row];
 }
 
-/* Neighbouring columns are alike, so each search begins where the last one ended. */
-static void search(Job *job) {
+/* Bisects all the tile's columns in step, so that no branch depends on the terrain. */
+VECTORISED static void search(Job *job) {
     bool is_single = job->along >= 0 && job->piece.planes[job->along].width == 4;
-    size_t count = job->heights, k = 0;
+    size_t rows = job->rows;
+    int32_t count = job->heights;
+    double goal[TILE];
     for (size_t j = 0; j < job->bounds; j++) {
         double wanted = job->wanted[j], rounded = is_single && !job->layers ? (float)wanted : wanted;
-        for (size_t row = 0; row < job->rows; row++) {
-            double sign = job->sign[row], goal = sign * rounded, weight = NAN;
-            if (sign) {
-                while (k && height_at(job, k - 1, row) >= goal) k--;
-                while (k < count && height_at(job, k, row) < goal) k++;
-                if (k < count && !job->layers) {
-                    double high = height_at(job, k, row), low = height_at(job, k - (k > 0), row);
-                    weight = high == goal ? 1 : k ? (sign * wanted - low) / (high - low) : NAN;
-                }
-            }
-            job->above[j * TILE + row] = k;
-            job->weight[j * TILE + row] = weight;
+        int32_t *restrict above = job->above + j * TILE;
+        for (size_t row = 0; row < rows; row++) goal[row] = job->sign[row] * rounded, above[row] = 0;
+        for (int32_t left = count, half; left; left = left > 1 ? left - half : 0) {
+            half = left > 1 ? left / 2 : 1;
+            for (size_t row = 0; row < rows; row++)
+                above[row] += half & -(height_at(job, above[row] + half - 1, row) < goal[row]);
+        }
+        for (size_t row = 0; !job->layers && row < rows; row++) {
+            int32_t k = above[row] - (above[row] == count);
+            double high = height_at(job, k, row), low = height_at(job, k - (k > 0), row);
+            double weight = (job->sign[row] * wanted - low) / (high - low);
+            weight = high == goal[row] ? 1 : k && high > goal[row] ? weight : NAN;
+            job->weight[j * TILE + row] = job->sign[row] ? weight : NAN;
         }
     }
 }
@@ -143,7 +162,10 @@ INLINE void give(const Job *job, Result result, size_t j, size_t row, int width,
 INLINE void interpolate(const Job *job, char *const *planes, Result result, int width) {
     for (size_t j = 0; j < job->made; j++)
         for (size_t row = 0; row < job->rows; row++) {
-            int32_t k = job->above[j * TILE + row];
+            int32_t k = job->above[j * TILE + row], next = job->above[(j + (j + 1 < job->made)) * TILE + row];
+            /* The hardware cannot foresee which planes the next level takes. */
+            __builtin_prefetch(planes[next - (next > 0)] + (job->start + row) * width);
+            __builtin_prefetch(planes[next - (next == (int32_t)job->levels)] + (job->start + row) * width);
             double weight = job->weight[j * TILE + row], value = 0;
             if (is_extended(job, row) && (k <= job->first[row] || k > job->last[row]))
                 k = k <= job->first[row] ? job->first[row] : job->last[row], weight = 1;
@@ -157,35 +179,76 @@ INLINE void interpolate(const Job *job, char *const *planes, Result result, int 
         }
 }
 
-INLINE void average(const Job *job, char *const *planes, Result result, int width) {
-    for (size_t j = 0; j < job->made; j++)
-        for (size_t row = 0; row < job->rows; row++) {
-            double sign = job->sign[row], one = sign * job->wanted[j], other = sign * job->wanted[j + 1];
-            double low = one < other ? one : other, high = one < other ? other : one;
-            double sum = 0, filled = 0, least = INFINITY, most = -INFINITY, reached = low;
-            int32_t k = job->above[(j + (one > other)) * TILE + row] - 1, first = 0, last = job->levels - 1;
-            bool extended = is_extended(job, row), is_whole = true;
-            if (extended) first = job->first[row], last = job->last[row];
-            for (k = k < first ? first : k > last ? last : k; sign && k <= last; k++) {
-                double bottom = extended && k == first ? low : height_at(job, k, row);
-                double top = extended && k == last ? high : height_at(job, k + 1, row);
-                if (bottom >= high) break;
-                bottom = bottom > low ? bottom : low, top = top < high ? top : high;
-                if (top <= bottom || !is_valid(job, k, row)) continue;
-                double value = load(planes[k], job->start + row, width);
-                sum += (top - bottom) * value, filled += top - bottom;
-                least = value < least ? value : least, most = value > most ? value : most;
-                is_whole &= bottom == reached, reached = top;
-            }
-            double mean = sum / filled, share = filled ? filled / (high - low) : 0;
-            /* Round-off takes no mean past all its terms, and leaves no gap in a whole layer. */
-            give(job, result, j, row, width, filled > 0, mean < least ? least : mean > most ? most : mean);
-            share = filled && (share > 1 || (is_whole && reached == high)) ? 1 : share;
-            result.shares[j * job->piece.head.rows + job->start + row] = share;
-        }
+/* The value or 0, with no branch. */
+INLINE double only_if(int64_t counts, double value) {
+    union { double value; int64_t bits; } term = {value};
+    term.bits &= -counts;
+    return term.value;
 }
 
-static void run(Job *job, const Field *fields, const Result *results, size_t count) {
+INLINE void add_level(const Job *job, Layer *restrict layer, int32_t k, const char *values, int width) {
+    const uint8_t *valid = job->valid + k * TILE;
+    for (size_t row = 0, rows = job->has_gaps * job->rows; row < rows; row++) layer->valid[row] = valid[row];
+    const double *bottoms = job->height + k * TILE, *tops = bottoms + TILE;
+    for (size_t row = 0, rows = job->rows; row < rows; row++) {
+        double low = layer->low[row], high = layer->high[row], bottom = bottoms[row], top = tops[row];
+        double first = layer->first[row], last = layer->last[row], value = load(values, row, width);
+        bottom = k != first ? bottom : low, top = k != last ? top : high;
+        bottom = bottom > low ? bottom : low, top = top < high ? top : high;
+        double part = only_if((top > bottom) & (k >= first) & (k <= last), top - bottom);
+        double filled = only_if(layer->valid[row], part);
+        double least = layer->least[row], most = layer->most[row];
+        layer->sum[row] += only_if(filled > 0, filled * value);
+        layer->filled[row] += filled, layer->empty[row] += part - filled;
+        double counted = filled > 0 ? value : NAN;
+        layer->least[row] = counted < least ? counted : least, layer->most[row] = counted > most ? counted : most;
+    }
+}
+
+/* Round-off takes no mean past all its terms, and leaves no gap in a whole layer. */
+INLINE void give_layer(const Job *job, const Layer *layer, Result result, size_t j, int width) {
+    for (size_t row = 0; row < job->rows; row++) {
+        double low = layer->low[row], high = layer->high[row], filled = layer->filled[row];
+        double mean = layer->sum[row] / filled, share = filled ? filled / (high - low) : 0;
+        mean = mean < layer->least[row] ? layer->least[row] : mean > layer->most[row] ? layer->most[row] : mean;
+        bool reaches = height_at(job, 0, row) <= low && height_at(job, job->levels, row) >= high;
+        bool is_whole = filled && !layer->empty[row] && (reaches || is_extended(job, row));
+        give(job, result, j, row, width, filled > 0, mean);
+        result.shares[j * job->piece.head.rows + job->start + row] = is_whole || share > 1 ? 1 : share;
+    }
+}
+
+/* Each wanted layer takes, for all the tile's columns at once, the levels that any has in it. */
+INLINE void average(const Job *job, char *const *planes, Result result, int width) {
+    Layer *layer = job->layer;
+    int32_t levels = job->levels;
+    for (size_t j = 0; j < job->made; j++) {
+        int32_t begin = levels, end = 0;
+        for (size_t row = 0; row < job->rows; row++) {
+            double one = job->sign[row] * job->wanted[j], other = job->sign[row] * job->wanted[j + 1];
+            int32_t from = job->above[(j + (one > other)) * TILE + row] - 1;
+            int32_t to = job->above[(j + (one <= other)) * TILE + row];
+            layer->low[row] = one < other ? one : other, layer->high[row] = one < other ? other : one;
+            layer->first[row] = -1, layer->last[row] = levels;
+            if (is_extended(job, row)) {
+                layer->first[row] = job->first[row], layer->last[row] = job->last[row];
+                from = from < job->last[row] ? from : job->last[row];
+                to = to > job->first[row] ? to : job->first[row] + 1;
+            }
+            layer->sum[row] = layer->filled[row] = layer->empty[row] = 0;
+            layer->least[row] = INFINITY, layer->most[row] = -INFINITY, layer->valid[row] = 1;
+            if (job->sign[row]) begin = from < begin ? from : begin, end = to > end ? to : end;
+        }
+        for (int32_t k = begin < 0 ? 0 : begin; k < end && k < levels; k++) {
+            const char *values = planes[k] + job->start * width;
+            if (k + 1 < levels) prefetch(planes[k + 1] + job->start * width, width);
+            add_level(job, layer, k, values, width);
+        }
+        give_layer(job, layer, result, j, width);
+    }
+}
+
+VECTORISED static void run(Job *job, const Field *fields, const Result *results, size_t count) {
     for (job->start = 0; job->start < job->piece.head.rows; job->start += TILE) {
         size_t left = job->piece.head.rows - job->start;
         job->rows = left < TILE ? left : TILE;
@@ -218,6 +281,7 @@ static bool open_job(Job *job, PyObject *piece, size_t fixed) {
            (job->height = borrow(&job->arena, job->heights * TILE * sizeof(double))) &&
            (job->weight = borrow(&job->arena, job->bounds * TILE * sizeof(double))) &&
            (job->above = borrow(&job->arena, job->bounds * TILE * sizeof(int32_t))) &&
+           (job->layer = borrow(&job->arena, sizeof(Layer))) &&
            (job->valid = borrow(&job->arena, job->levels * TILE));
 }
 

@@ -150,11 +150,18 @@ def assemble(
         )
         for (values, counts), kind in zip(planes, kinds or [0] * len(planes), strict=True)
     ]
+    rows, at = len(planes[0].values), _HEADER.size
     parts = [
-        np.array(described, np.uint32).tobytes(),
-        *(p.values.tobytes() for p in planes),
-        *(mask for mask, _ in masks),
+        np.array(described, np.uint32).ravel().data,
+        *(np.ascontiguousarray(values).data for values, _ in planes),
+        *(memoryview(mask) for mask, _ in masks),
     ]
-    body = b"".join(part.ljust(padded(len(part)), b"\0") for part in parts)
-    shape = len(planes), len(planes[0].values), steps, len(masks), mask_width
-    return np.frombuffer(_HEADER.pack(_HEADER.size + len(body), _MAGIC, *shape) + body, BYTE)
+    block = np.zeros(at + sum(padded(part.nbytes) for part in parts), BYTE)
+    memory = block.data
+    _HEADER.pack_into(
+        memory, 0, len(block), _MAGIC, len(planes), rows, steps, len(masks), mask_width
+    )
+    for part in parts if rows else parts[:1]:
+        memory[at : at + part.nbytes] = part.cast("B")
+        at += padded(part.nbytes)
+    return block
