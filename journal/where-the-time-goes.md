@@ -284,3 +284,11 @@ That is dropped only once the link has delivered 500 MB/s, or if both ends have 
 3. **The tail** is a third of the step, and mostly the hosts' doing. Machines with cores of their own are needed to see what lies beneath it.
 
 The scripts needed [small changes](paths/tracing-the-second-table.patch), which apply after the first patch.
+
+## The question on 16 machines
+
+Long puts are now native on slow links, a get after a put has no round trip, and a job's puts are no longer synced. Loopback is never slow, and one host has one disk, so it cannot answer this.
+
+| Question | Machines |
+| --- | --- |
+| Does Halvard's exchange take at most 0.8 of 0.7.0's time where each machine has its own link, outside a job and inside one? If not, what do the links allow? | 16 |
