@@ -1,7 +1,8 @@
 """Other levels and stations, beside numpy doing the same, on a small grid and a large one.
 
 levels, layers: three fields of 60 levels go to 8, as a broker does for one rank's piece.
-locate: each station's cell is found, once in a run. mesh: the same grid, given as polygons.
+locate: each station's cell is found, once in a run. mesh: the same grid as polygons, which
+numpy still takes for a lattice.
 step: a put and a get through brokers. Numpy's side gets the whole fields, and then does the work.
 """
 
@@ -172,7 +173,8 @@ def measure(size: str, repeats: int, folder: RunFolder) -> None:
 
         for name in by_numpy:
             label = f"{size} {'stations' if name == 'flat' else name} step"
-            compare(label, partial(step, name), partial(step, f"whole_{name}"), repeats)
+            count = repeats * (10 if name == "flat" else 1)  # A link's first steps are slower.
+            compare(label, partial(step, name), partial(step, f"whole_{name}"), count)
 
 
 def main() -> None:

@@ -1,5 +1,7 @@
 """The source cell that holds each point. On an edge, that is the one with the lowest index."""
 
+from functools import partial
+
 import numpy as np
 
 from gridlink.grids import edges
@@ -17,17 +19,17 @@ _NONE = np.iinfo(np.int64).max
 
 def holding(source: Cells, points: Cells) -> Rows:
     """A weight of 1 for each point that any source holds."""
-    if not (len(source) and len(points)):
-        found = np.full(len(points), _NONE)
-    elif source.rectilinear:
-        found = np.concatenate(
-            in_batches(lambda at: _on_lattice(source, points.take(at)), len(points))
-        )
-    else:
-        tree = BoxTree(enclose(source.hull()) + np.array([[-_RADIANS], [_RADIANS]]))
-        found = np.concatenate(
-            in_batches(lambda at: _among_polygons(source, tree, points.take(at)), len(points))
-        )
+    found = np.full(len(points), _NONE)
+    if len(source) and len(points):
+        if source.rectilinear:
+            search = partial(_on_lattice, source)
+        else:
+            extents = enclose(source.hull()) + np.array([[-_RADIANS], [_RADIANS]])
+            search = partial(_among_polygons, source, BoxTree(extents))
+        lon, lat = points.centres()
+        order = np.argsort(360 * np.floor(lat) + lon % 360)  # Neighbours take the same branches.
+        batches = in_batches(lambda at: search(points.take(order[at])), len(points))
+        found[order] = np.concatenate(batches)
     held = found != _NONE
     return Rows(starts_of(held.astype(np.int64)), found[held], np.ones(held.sum()))
 

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import typer
 
+from gridlink.cli.dating import dated, speak_of
 from gridlink.cli.options import Remask, RunFile
 
 
@@ -41,7 +42,7 @@ def command(
             f"`gridlink run` checks the rest of {run_file}, once it has learnt the fields of "
             f"{', '.join(mixed.models)}."
         )
-    run = mixed.load()
+    run = speak_of(mixed.load())
     if not folder and (usual := os.environ.get("GRIDLINK_RUN")):
         folder = Path(usual) if RunFolder(usual).manifest_file.exists() else None
     typer.echo(describe(run))
@@ -56,7 +57,7 @@ def command(
 
             refuse_other_grids(run, RunFolder(folder), run_file.parent, remask)
             for line in preview(run, RunFolder(folder), remask):
-                typer.echo(line)
+                typer.echo(dated(line))
         else:
             refuse_unheeded(run.components, {})
             refuse_maps_for_gradients(couplings(run.components).values())
