@@ -9,7 +9,7 @@ import gridlink
 from gridlink.config.runfile import parse
 from tests.harness import cli, gridlink_command
 from tests.support.edits.editing import edit
-from tests.support.values.columns import STEP
+from tests.support.values.columns import GRID, STEP, state
 from tests.support.values.soundings import DAILY, DAY, put, text
 
 GIVEN = {"note": ' é "?" ', "member": 3, "seed": 2**40, "co2": 284.3, "empty": ""}
@@ -79,6 +79,13 @@ def test_a_file_that_is_written_again_keeps_its_bytes(start_run, format):
     job(run, DAY, 2 * DAY, "--format", format)
     assert file.read_bytes() == before and not (run.dir / "archive/rewound").exists()
     assert commits(run) == ["one", "a longer name"]
+
+
+def test_a_links_errors_give_dates(start_run):
+    link = start_run(with_commit("one")).join("air", grid=GRID)
+    with pytest.raises(gridlink.UsageError) as refused:
+        link.put("out", STEP, state(0))
+    assert 'put("out", t=21600 (2030-01-30 06:00)): ' in str(refused.value)
 
 
 @pytest.mark.parametrize(

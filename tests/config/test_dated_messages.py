@@ -1,9 +1,13 @@
 """A model time in a message gets its date, and nothing else in it changes."""
 
+from pathlib import Path
+
 import pytest
 
 from gridlink.config.dated_messages import with_dates
 from gridlink.config.spec import RunSpec
+from gridlink.launch.crash_report import Crash, exit_of
+from gridlink.launch.tasks import Task
 
 RUN = RunSpec(components={}, start="2030-01-01 00:00:00")
 
@@ -32,3 +36,9 @@ def test_what_is_no_model_time_of_gridlinks_stays(text):
 def test_the_date_is_of_the_runs_calendar():
     run = RunSpec(components={}, start="0001-02-01 06:00:00", calendar="360_day")
     assert with_dates(f"t={29 * 86400}", run) == "t=2505600 (0001-02-30 06:00)"
+
+
+def test_the_supervisor_still_finds_the_time_of_a_fatal_call():
+    words = with_dates('ReplayMismatch: a rank 0: put("x", t=60): it differs from t=0', RUN)
+    crash = Crash(Task("a", 0, []), 1, words, Path())
+    assert exit_of(crash, words).errors == [("ReplayMismatch", 60)]

@@ -73,6 +73,7 @@ CRITICAL_PATH = "critical_path --ranks 2 1 1 --rows 12 --steps 3 --work-ms 1"
 OTHERS = {
     "bindings --repeats 1 --case thin --steps 8": ("thin Fortran", "cc", "gfortran"),
     "broker_memory --machines 5 --steps 2 --step-seconds 0.01": ('"peak_mib"',),
+    "columns --size small --repeats 2": ("small stations step",),
     f"combining {TINY}": ("merged / parts",),
     f"compare overhead --runs 1 --steps 2 {SMALL_DEMO}": ("overhead: brokers' processor",),
     "disk --steps 20 --checkpoint 5": ("checkpoint ms",),

@@ -15,7 +15,10 @@ EXAMPLES = REPOSITORY / "examples"
 
 @pytest.mark.parametrize(
     "page",
-    ["tutorial.md", "regional.md", "record-and-replay.md", "from-oasis-or-yac.md", "ensembles.md"],
+    [
+        *("tutorial.md", "regional.md", "record-and-replay.md", "from-oasis-or-yac.md"),
+        *("levels.md", "stations.md", "logbook.md", "emulators.md", "nests.md", "ensembles.md"),
+    ],
 )
 def test_a_page_does_what_it_says(page, tmp_path):
     assert follow(page, tmp_path) > 0

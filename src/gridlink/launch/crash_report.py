@@ -11,7 +11,9 @@ from gridlink.wire.horizons import ACCEPT_LOSSES
 from gridlink.wire.job import Exit
 
 _SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
-_OWN = re.compile(r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)\))?")
+_OWN = re.compile(
+    r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)(?: \([-\d :]+\))?\))?"
+)
 """Not as a waiting rank logs it of another. The time is that of the call."""
 _REFUSED = re.compile(rf"\bDataLost: .* give (\S+) {ACCEPT_LOSSES}")
 CONTROLLER_AWAY = (

@@ -3,6 +3,7 @@ from typing import Annotated
 
 import typer
 
+from gridlink.cli.dating import speak_of
 from gridlink.cli.options import Folder, JobLength, KeepOldGrid, Quiet, Restarts, RunFile
 
 
@@ -87,6 +88,7 @@ def command(
     from gridlink.wire.folder import RunFolder
 
     run, place = load(run_file, why_no_shares), RunFolder(folder)
+    speak_of(run)
     if job_length is not None and not share:
         raise typer.BadParameter("it needs --share. Or end the job by run.end.", param_hint="--for")
     if machines and not seeds:

@@ -17,6 +17,8 @@ from gridlink.client.getting.input import LEAST_TIMEOUT
 from gridlink.client.native import _calls
 from gridlink.client.net.progress_thread import Grants
 from gridlink.client.net.session import Session
+from gridlink.config.dated_messages import with_dates
+from gridlink.config.spec import RunSpec
 from gridlink.errors import GridlinkError, Timeout, UsageError
 from gridlink.util import signals
 
@@ -26,11 +28,14 @@ _NESTED = (
 )
 
 
-def named(error: GridlinkError, who: str, call: str, name: str | None, t: Any) -> GridlinkError:
-    """The same error. One from an earlier put goes on naming that."""
+def named(
+    error: GridlinkError, run: RunSpec, who: str, call: str, name: str | None, t: Any
+) -> GridlinkError:
+    """The same error, with its dates. One from an earlier put goes on naming that."""
     if not error._named:
         arguments = [f'"{name}"'] * (name is not None) + [f"t={t}"] * (t is not None)
-        error.args, error._named = (f"{who}: {call}({', '.join(arguments)}): {error}",), True
+        text = with_dates(f"{who}: {call}({', '.join(arguments)}): {error}", run)
+        error.args, error._named = (text,), True
     return error
 
 
@@ -49,7 +54,7 @@ class Turns(_calls.Turns):
 
     def __init__(self, session: Session, on_error: Callable[[GridlinkError], None]) -> None:
         self._session, self.on_error, self.now = session, on_error, session.poller.now
-        self.who = f"{session.component} rank {session.rank}"
+        self.run, self.who = session.run, f"{session.component} rank {session.rank}"
         self.lock = threading.RLock()
         self.acquire, self.release = self.lock.acquire, self.lock.release
         self.queue: list[tuple[int, int, Lock]] = []
@@ -108,7 +113,7 @@ class Turns(_calls.Turns):
             yield
         except GridlinkError as error:
             self.plans.revoke()
-            self.on_error(named(error, self.who, call, name, t))
+            self.on_error(named(error, self.run, self.who, call, name, t))
             raise
 
     def is_nested(self) -> bool:
@@ -149,7 +154,7 @@ class Turn:
                 leaving = self._call[0] in ("close", "abort")
                 turns.take_back_reads(leaving)
                 if turns.is_nested() and not leaving:
-                    raise named(UsageError(_NESTED), turns.who, *self._call)
+                    raise named(UsageError(_NESTED), turns.run, turns.who, *self._call)
         except BaseException:
             turns.lock.release()
             raise
@@ -161,7 +166,7 @@ class Turn:
         turns = self._turns
         try:
             if isinstance(error, GridlinkError):
-                turns.on_error(named(error, turns.who, *self._call))
+                turns.on_error(named(error, turns.run, turns.who, *self._call))
             elif error is None and turns.depth == 1:
                 turns.plans.grant()
         finally:
@@ -173,6 +178,6 @@ class Turn:
         deadline = inf if self.timeout is None else asked + max(self.timeout, LEAST_TIMEOUT)
         if not turns.take(deadline):
             busy = Timeout("the timeout ran out: another thread is in a call on this link.")
-            raise named(busy, turns.who, *self._call)
+            raise named(busy, turns.run, turns.who, *self._call)
         if self.timeout is not None:
             self.timeout -= turns.now() - asked
