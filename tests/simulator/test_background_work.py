@@ -48,7 +48,12 @@ def test_a_read_whose_piece_is_damaged_in_both_copies_is_data_lost():
         after(world, OCEAN, "put", 11)
         sleep(1)
         for holder in world.placements()[HOME].holders:
-            state = world.brokers[holder.name].node.replicas[HOME].state
+            replica = world.brokers[holder.name].node.replicas[HOME]
+            state = replica.state
+            # The slot of one of the newest puts would be a third copy, and a sound one.
+            state.member(*OCEAN).streams["out"].newest.move(lambda _: None)
+            if segment := replica.sessions.by_rank[OCEAN].segment:
+                segment.free_slots()
             file, at = state.feed(state.couplings["air.in"], 0).reads[11].place
             content, world.rotted = world.disks[holder.name].content, True
             content[HOME, file] = content[HOME, file][:at] + b"!" + content[HOME, file][at + 1 :]
