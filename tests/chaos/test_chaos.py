@@ -57,6 +57,11 @@ def test_every_promise_holds_for_a_reader_that_a_power_cut_may_refuse(chaos):  #
     assert chaos("--seed", 11, "--faults", 2, *load, "--only", "power_cut").wait() == 0
 
 
+def test_a_job_that_is_killed_after_one_machines_crash_loses_no_put(chaos):  # noqa: F811
+    load = "--gauge", "--durability", "memory", "--loopback"
+    assert chaos("--seed", 12, "--faults", 2, *load, "--only", "kill_job").wait() == 0
+
+
 def supervised(tmp_path, *arguments, kind="supervised"):
     command = [sys.executable, "-m", f"tests.chaos.{kind}", "--faults", "4", *arguments]
     environment = os.environ | {"TMPDIR": str(tmp_path)}

@@ -211,7 +211,7 @@ class _PutFiles(_Beside):
         self.content[shard, number], self._synced[shard, number] = old or b"", old
         self.reused += spent is not None
         self._names.append((shard, number))
-        return SimpleNamespace(descriptor=len(self._names) - 1)
+        return SimpleNamespace(descriptor=len(self._names) - 1, path=b"")
 
     def write_at(self, descriptor, at, record):
         self._may_fail()

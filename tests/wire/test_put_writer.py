@@ -9,8 +9,8 @@ import pytest
 from gridlink.broker.disk import FolderDisk
 from gridlink.broker.storage.put_log import Author, PutLog
 from gridlink.wire import messages as m
-from gridlink.wire.body import Body, SharedFile
-from gridlink.wire.lines import BLOCK, Grant, Lines
+from gridlink.wire.body import Body
+from gridlink.wire.lines import BLOCK, Grant, Lines, NamedFile
 from gridlink.wire.shared_memory import SharedMemory
 from tests.harness import PATIENCE, wait_until
 from tests.simulator.lines import frame_of, messages_in
@@ -46,7 +46,7 @@ class Holder:
         self.answers = []
 
     def open(self, flags=os.O_WRONLY):
-        self.writer.switch_to(SharedFile(os.open(self.path, flags | os.O_CREAT, 0o600)))
+        self.writer.switch_to(NamedFile(self.path, flags | os.O_CREAT))
 
     def _call(self, time):
         piece = piece_of(time)
@@ -113,11 +113,15 @@ def test_a_file_that_is_written_over_gives_its_new_puts(holder):
     assert holder.logged()[:2] == [8, 9]
 
 
-@pytest.mark.parametrize("fault", ["cannot write", "taken over"])
+@pytest.mark.parametrize("fault", ["cannot write", "taken over", "renamed", "replaced"])
 def test_a_failed_write_shuts_the_line_and_is_never_answered(holder, fault):
     holder.open(os.O_RDONLY if fault == "cannot write" else os.O_WRONLY)
     if fault == "taken over":
         holder.path.chmod(0o400)
+    if fault in ("renamed", "replaced"):  # As by an heir, on a file system that keeps no modes.
+        holder.path.rename(holder.path.with_suffix(".taken"))
+    if fault == "replaced":
+        holder.path.touch()
     holder.send(0)
     holder.settle()
     assert holder.writer.progress()[2] and holder.line.native.is_shut

@@ -13,6 +13,7 @@ typedef struct Job {
     Answer answer;
     bool is_pythons;
     int file; /* if it is not -1, later records go there */
+    char *path; /* of that file */
     Body *body;
     const char *piece;
     size_t size, head_size;
@@ -28,6 +29,8 @@ typedef struct {
     Job *first, *last; /* the first stays while it is being written */
     int file, error;
     off_t end;
+    char *path;
+    struct stat opened;
     bool has_file, is_closed;
 } Writer;
 
@@ -48,7 +51,7 @@ static Job *new_record(Span author, Span message, size_t size) {
     return memcpy(job->head, &header, sizeof header), job;
 }
 
-static void free_job(Job *job) { release(job->body), free(job); }
+static void free_job(Job *job) { release(job->body), free(job->path), free(job); }
 
 /* The first file overtakes the records that wait for it. */
 static void hand_to(Writer *self, Job *job) {
@@ -100,15 +103,25 @@ static int write_parts(int file, struct iovec parts[2], off_t at) {
     return 0;
 }
 
-/* An heir makes a file read-only before it reads it: see takeover.py. */
+/* Before an heir reads a file, it makes that read-only and removes its old name: see takeover.py. */
+static int check_place(const Writer *self) {
+    struct stat found;
+    if (stat(self->path, &found)) return errno;
+    if (found.st_ino != self->opened.st_ino || found.st_dev != self->opened.st_dev) return ENOENT;
+    return found.st_mode & S_IWUSR ? 0 : EPERM;
+}
+
 static int do_job(Writer *self, const Job *job) {
-    if (job->file >= 0) self->file = job->file, self->end = 0;
+    if (job->file >= 0) {
+        free(self->path);
+        self->file = job->file, self->end = 0, self->path = need(strdup(job->path));
+        return fstat(self->file, &self->opened) ? errno : 0;
+    }
     if (!job->head_size) return 0;
     struct iovec parts[] = {{(char *)job->head, job->head_size}, {(char *)job->piece, job->size}};
     const int error = write_parts(self->file, parts, self->end);
     self->end += (job->head_size + job->size + BLOCK - 1) / BLOCK * BLOCK;
-    struct stat status;
-    return error ? error : fstat(self->file, &status) ? errno : status.st_mode & S_IWUSR ? 0 : EPERM;
+    return error ? error : check_place(self);
 }
 
 static PyObject *writer_run(Writer *self, PyObject *unused) {
@@ -152,11 +165,12 @@ static PyObject *writer_add(Writer *self, PyObject *args) {
 
 static PyObject *writer_mark(Writer *self, PyObject *unused) { return add_for_python(self, new_job(0)); }
 
-static PyObject *writer_switch(Writer *self, PyObject *descriptor) {
+static PyObject *writer_switch(Writer *self, PyObject *args) {
     int file;
-    if (!PyArg_Parse(descriptor, "i", &file)) return NULL;
+    const char *path;
+    if (!PyArg_ParseTuple(args, "iy", &file, &path)) return NULL;
     Job *job = new_job(0);
-    return job->file = file, hand_to(self, job), Py_NewRef(Py_None);
+    return job->file = file, job->path = need(strdup(path)), hand_to(self, job), Py_NewRef(Py_None);
 }
 
 static PyObject *writer_stop(Writer *self, PyObject *args) {
@@ -186,6 +200,7 @@ static PyObject *writer_new(PyTypeObject *type, PyObject *args, PyObject *keywor
 
 static void writer_free(Writer *self) {
     for (Job *job; (job = self->first); free_job(job)) self->first = job->next;
+    free(self->path);
     Py_DECREF(self->queue);
     Py_TYPE(self)->tp_free(self);
 }
@@ -198,7 +213,7 @@ static PyTypeObject WriterType = {
                                   {"finish", (PyCFunction)writer_finish, METH_O},
                                   {"add", (PyCFunction)writer_add, METH_VARARGS},
                                   {"mark", (PyCFunction)writer_mark, METH_NOARGS},
-                                  {"switch", (PyCFunction)writer_switch, METH_O},
+                                  {"switch", (PyCFunction)writer_switch, METH_VARARGS},
                                   {"stop", (PyCFunction)writer_stop, METH_VARARGS},
                                   {"progress", (PyCFunction)writer_progress, METH_NOARGS},
                                   {NULL}},

@@ -15,9 +15,9 @@ from gridlink.errors import ConfigError
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import heirs, stamp
-from gridlink.wire.body import SharedFile
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import Identity
+from gridlink.wire.lines import NamedFile
 
 
 class OwnDisk(FolderDisk):
@@ -131,13 +131,13 @@ class _Beside(FolderDisk):
 
 
 class _PutFiles(_Beside):
-    def open(self, shard: str, number: int, spent: int | None) -> SharedFile:
+    def open(self, shard: str, number: int, spent: int | None) -> NamedFile:
         self._own.require_own()
         path, flags = self._file(shard, number), os.O_CREAT | os.O_EXCL
         with self._watched():
             if spent is not None:
                 self._file(shard, spent).rename(path)
                 flags = 0
-            file = SharedFile(os.open(path, os.O_WRONLY | flags, 0o600))
+            file = NamedFile(path, os.O_WRONLY | flags)
         self._own.require_no_heir()
         return file
