@@ -32,7 +32,9 @@ def test_a_member_restarts_alone_and_all_are_rewound_and_branched_together(start
     assert [len(each) for each in starts] == [1, 2, 1]
     done = cli("branch", "--dir", run.dir, tmp_path / "child", "--to", "1d")
     assert done.returncode == 0, done.stderr
-    assert "ocean@2 begins again at t=86400" in rewind(run, "--to", "1d")
+    assert "No move of ranks is worked out" in cli("report", "--dir", run.dir).stdout
+    said = rewind(run, "--to", "1d")
+    assert said.count("ocean begins again at t=86400") == said.count('gets "sea" again') == 1
     job(run)
     assert all(entries(run, "starts", f"ocean@{member}.1")[-1] == DAY for member in range(3))
     check_reads(run)

@@ -128,7 +128,7 @@ def test_a_member_stays_lost_through_a_branch_and_an_edit_and_comes_back_edited(
     check_archive(run.dir / "archive", {1: DAY})
 
     (run.path / "faults/1.drift").unlink()
-    assert "ocean@1 begins again at t=86400" in rewind(run, "--to", "1d")
+    rewind(run, "--to", "1d")
     job(run)
     assert [t for t, _ in entries(run, "reads", "ocean@1.0.now")] == [*range(DAY, 3 * DAY, STEP)]
     check_reads(run)

@@ -43,8 +43,10 @@ def pace(rank: RankStatus) -> float | None:
 
 
 def balance(run: RunSpec, status: Status) -> Balance:
+    lost = {each.name for each in status.components if each.is_lost}
+    copies = {name: ranks for name, ranks in by_component(status).items() if name not in lost}
     least, most = (
-        {n: load for n, ranks in by_component(status).items() if (load := _load(ranks, pick))}
+        {n: load for n, ranks in copies.items() if (load := _load(ranks, pick))}
         for pick in (min, max)
     )
     uneven = [name for name in most if least[name].busy < NEARLY * most[name].busy]
@@ -75,6 +77,11 @@ def _advise(run: RunSpec, loads: Mapping[str, Load]) -> Balance:
         )
     if len(models) == 1:
         return Balance("There is one model, so there are no ranks to move.")
+    if run.members:
+        return Balance(
+            f"The busiest is {name}, with {figure(busiest.busy)} s for each simulated day. No "
+            "move of ranks is worked out for an ensemble, whose members must all have as many."
+        )
     return _move(models, elapsed)
 
 
