@@ -22,6 +22,19 @@ The price is that `sst`, its mean and its spread are regridded three times. The 
 
 The spread takes two passes. With values of 1e6 that differ by 1e-3, a sum of squares keeps no digit, and the test has just those.
 
+## A call for all members
+
+One rank put and got 50 members of 24 cells, with synced puts, on a host at load 100. Times are in ms for a call, from three rounds.
+
+| Call | Wall time | The rank's processor time |
+| --- | --- | --- |
+| A put that waits for each member in turn | 709, 559, 1092 | 21, 24, 23 |
+| A put that sends all, and then waits | 25, 27, 28 | 4.3, 5.1, 5.2 |
+| A get, which reads them in turn | 494, 414, 652 | 31, 19, 18 |
+
+So a put sends all first. A replay still waits for each member, since one that differs must not give the later members other values.
+A get could gain as much by asking for all its confirmations first. That changes what a crash leaves on offer, so it needs the model of reads first.
+
 ## Losing a member
 
 The plan called a loss "a rewind and an edit". An edit needs stopped brokers, so each of the three launchers would have had to

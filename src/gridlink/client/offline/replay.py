@@ -210,6 +210,7 @@ class RecordingLink(Link):
 class _Sink:
     period: Period
     writer: PieceWriter
+    unsaved = 0
 
 
 class ReplayLink(Link):
