@@ -392,6 +392,16 @@ CASES = [
     # Rule 35
     flaw("put_logs", "any_kernel", LOST),
     flaw("put_logs", "kernel_unheard", LOST),
+    # Rule 36
+    Case("bases", "bases", "STEPS=2 ENTRIES=2"),
+    flaw("bases", "reused_when_asked", LOST),
+    flaw("bases", "reused_by_own_base", LOST),
+    flaw("bases", "piece_reused", LOST),
+    flaw("bases", "piece_left_out", LOST),
+    Case("bases", "base_taken_unchecked", "FLAW=base_unchecked", "lacks a piece"),
+    flaw("bases", "base_unoffered", LOST),
+    flaw("bases", "base_preferred", "is lost"),
+    flaw("bases", "commits_untaken", LOST),
     # The rings of journal/rings.md, which are not built.
     Case("unsynced", "rings", "STEPS=3 SLOTS=2"),
     Case("unsynced", "rings_with_faults", "MOVES=true STALLS=true EVICTIONS=true STEPS=2 SLOTS=1"),

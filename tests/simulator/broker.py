@@ -68,7 +68,7 @@ def thresholds(scenario):
             stack.enter_context(patch.object(direct, "LEAST_IN_FILE", 0))
             stack.enter_context(patch.object(direct, "SharedMemory", Mock(create=Memory)))
             stack.enter_context(patch.object(membership, "FEW", 2))
-            stack.enter_context(patch.object(put_writes, "STEPS_A_SYNC", 3))
+            stack.enter_context(patch.object(put_writes, "STEPS_A_BASE", 3))
             stack.enter_context(patch.multiple(put_log, STEPS_A_FILE=1, MOST_FULL_FILES=3))
         yield
 

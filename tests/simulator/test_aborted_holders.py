@@ -2,7 +2,7 @@
 
 import pytest
 
-from gridlink.broker.replication.put_writes import STEPS_A_SYNC
+from gridlink.broker.replication.put_writes import STEPS_A_BASE
 from gridlink.cluster.placement import Placer
 from tests.simulator import aborted, faults, tracing
 from tests.simulator.clock import sleep
@@ -51,7 +51,7 @@ def abort(world, shard=HOME, crashed=(), spoil=lambda disks: None):
     return world.placements()[shard]
 
 
-@pytest.mark.parametrize("steps", [5, 2 * STEPS_A_SYNC + 5])
+@pytest.mark.parametrize("steps", [5, 2 * STEPS_A_BASE + 5])
 @pytest.mark.parametrize("crashed", [[], ["far"]], ids=["no crash", "far crashes"])
 def test_a_living_producer_goes_on(crashed, steps):
     def story(world, ocean, air):

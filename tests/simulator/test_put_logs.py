@@ -2,7 +2,7 @@
 
 import pytest
 
-from gridlink.broker.replication.put_writes import STEPS_A_SYNC, PutWrites
+from gridlink.broker.replication.put_writes import STEPS_A_BASE, PutWrites
 from gridlink.broker.storage.put_log import FileRing, PutLog
 from gridlink.client.net.session import Session
 from gridlink.config.spec import RunSpec
@@ -50,7 +50,7 @@ def first_unsaved_after_a_crash(world, name):
     return result(world.ranks[OCEAN].begin(lambda link: link.next_time(OUTPUT)))
 
 
-@pytest.mark.parametrize("steps", [5, STEPS_A_SYNC + 1, 3 * STEPS_A_SYNC + 5])
+@pytest.mark.parametrize("steps", [5, STEPS_A_BASE + 1, 3 * STEPS_A_BASE + 5])
 @pytest.mark.parametrize("crashed", HOLDERS)
 def test_the_other_machine_has_every_put(crashed, steps):
     def story(world, ocean):
@@ -102,13 +102,13 @@ def test_a_put_outwaits_a_file_system_that_stalls_for_all():
 
 def test_puts_wait_for_the_disks_once_those_are_far_behind():
     def story(world, ocean):
-        with holding(world, m.Sync):
+        with holding(world, m.WriteBase):
             put_steps(ocean, 80)
             for name in HOLDERS.values():
                 replica = world.brokers[name(world)].node.replicas[HOME]
                 assert replica.store.load().members["ocean"][0].streams[OUTPUT].next == 80
                 assert len(world.disks[name(world)].puts.files()[HOME]) <= 12
-        put_steps(ocean, 80 + 3 * STEPS_A_SYNC, 80)
+        put_steps(ocean, 80 + 3 * STEPS_A_BASE, 80)
         assert not world.brokers[far_holder(world)].node.replicas[HOME].writes.files.is_full
 
     play(story)
@@ -150,18 +150,18 @@ def test_a_stop_leaves_no_files_of_puts():
     play(story)
 
 
-def test_no_put_waits_for_the_sync_that_frees_old_files():
+def test_no_put_waits_for_the_base_that_frees_old_files():
     def story(world, ocean):
-        with holding(world, m.Sync) as syncs:
-            put_steps(ocean, STEPS_A_SYNC + 3)
-            assert syncs
+        with holding(world, m.WriteBase) as requests:
+            put_steps(ocean, STEPS_A_BASE + 3)
+            assert requests
 
     play(story)
 
 
 def test_spent_files_are_written_over():
     def story(world, ocean):
-        put_steps(ocean, 8 * STEPS_A_SYNC)
+        put_steps(ocean, 8 * STEPS_A_BASE)
         for name in HOLDERS.values():
             files = world.disks[name(world)].puts
             assert len(files.files()[HOME]) <= 6
@@ -227,11 +227,12 @@ def test_the_referee_notices_a_put_that_is_not_written(monkeypatch, mutation):
 
 def test_a_file_that_is_freed_too_early_loses_puts(monkeypatch):
     def story(world, ocean):
-        put_steps(ocean, steps := 3 * STEPS_A_SYNC - 2)
+        with holding(world, m.WriteBase):
+            put_steps(ocean, steps := 3 * STEPS_A_BASE - 2)
         assert first_unsaved_after_a_crash(world, HOME) < steps
 
     def tick(ring, real=FileRing.tick):
-        ring.free({})
+        ring.free({}, m.ANY)
         real(ring)
 
     monkeypatch.setattr(FileRing, "tick", tick)

@@ -182,6 +182,12 @@ class ShardEpoch:
 
         self.env.work(where, lambda: job([read() for read in readers]), finished, raised)
 
+    @property
+    def is_settled(self) -> bool:
+        """False while a holder still copies the backlog, since its disk has only part of it."""
+        placement = self.view.placements[self.shard]
+        return placement.epoch == self.number and placement.settled
+
     def tick(self) -> None:
         if not self.sealed:
             self._write_ahead.tick(self.view.specs)

@@ -34,7 +34,7 @@ class PutSyncs:
         """The first put that a disk may lack. A synced shard shows no put before both have it."""
         if self._epoch.placement.durable:
             return self._epoch.state.members[component][rank].streams[output].next
-        return self._saved.get((component, rank, output), 0) if self._is_settled() else 0
+        return self._saved.get((component, rank, output), 0) if self._epoch.is_settled else 0
 
     def after(self, before: Mapping[str, int], then: Callable[[], object]) -> None:
         """Call back once both disks have the puts before these times, by "component.output".
@@ -80,7 +80,7 @@ class PutSyncs:
             else:
                 self._waiting.append((wanted, then))
                 is_lacking |= any(time > self._coming.get(key, 0) for key, time in wanted.items())
-        if is_lacking and not self._request and self._is_settled():
+        if is_lacking and not self._request and self._epoch.is_settled:
             epoch, self._requests = self._epoch, self._requests + 1
             covered = {key: stream.next for key, stream in self._streams()}
             self._request = m.Sync(epoch.shard, epoch.number, self._requests), covered
@@ -93,11 +93,6 @@ class PutSyncs:
     def _send(self, request: m.Sync) -> None:
         self._far = self._epoch.context.peer(self._epoch.partner)
         self._far.send(request)
-
-    def _is_settled(self) -> bool:
-        """False while a holder still copies the backlog, since its disk has only part of it."""
-        placement = self._epoch.view.placements[self._epoch.shard]
-        return placement.epoch == self._epoch.number and placement.settled
 
     def _streams(self) -> Iterator[tuple[tuple[str, int, str], OutputState]]:
         for component, rank, member in self._epoch.state.everyone():

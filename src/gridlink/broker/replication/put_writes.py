@@ -4,9 +4,8 @@ Far writes a usual put before it answers the rank. The rank then has near write 
 and only then commits it. Native threads do both, on grants. A put that goes by the log is answered
 once both holders have told of their writes.
 
-Near has both holders sync the shard every dozen steps, in the background. The files that such a
-sync has covered are then spent. After an unclean end, the puts that are left are applied to the
-newest synced state.
+Every few steps near has both holders write a base, which lets them write over their oldest files:
+see `bases.py`.
 
 A holder whose write has failed closes the connection that the put came by. For the rest of the
 epoch, puts go by the log, and that holder syncs them.
@@ -22,10 +21,10 @@ from functools import partial
 from msgspec import msgpack
 
 from gridlink.broker.epoch import Handlers, ShardEpoch
-from gridlink.broker.replication.put_syncs import PutSyncs
+from gridlink.broker.replication.bases import Bases
 from gridlink.broker.replication.stall_notice import StallNotice
 from gridlink.broker.sessions import RankSession
-from gridlink.broker.storage.put_log import Author, FileRing, Origin, PutLog
+from gridlink.broker.storage.put_log import Author, FileRing, Origin, PutLog, Tally
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.env import Peer
@@ -35,7 +34,7 @@ from gridlink.wire.shared_memory import SharedMemory
 
 log = logging.getLogger(__name__)
 
-STEPS_A_SYNC = 12
+STEPS_A_BASE = 8
 
 
 def origin_of(placement: Placement, history: int) -> Origin:
@@ -54,9 +53,7 @@ class PutWrites:
         """When the write that is under way was first seen."""
         self.stall = StallNotice(epoch, lambda: self.began is not None)
         self._finished, self._has_told = 0, False
-        self._unlogged = 0
-        """How many synced puts this disk has yet to write. A retry of one must wait for that."""
-        self.handlers: Handlers = {m.PutsSaved: self.free}
+        self.bases = Bases(epoch, self._writer, self.files, self._author("", 0))
         if not (disk := epoch.store.disk_state) or disk.log_index[0] < epoch.number:
             self._writer.fail(errno.EIO)  # A source may begin an epoch though it cannot write that.
 
@@ -81,9 +78,6 @@ class PutWrites:
     def seal(self) -> None:
         self._writer.close()
 
-    def free(self, _: object, saved: m.PutsSaved, __: None) -> None:
-        self.files.free({(name, rank, output): time for name, rank, output, time in saved.before})
-
     def serve(self, line: Line, session: RankSession, segment: SharedMemory | None = None) -> None:
         """The line's granted puts are written before they are answered. `files` must be told."""
         line.write_with(self._writer, self._author(session.component, session.rank), segment)
@@ -104,14 +98,14 @@ class PutWrites:
 
         def written() -> None:
             if not epoch.sealed:
-                must_sync = self.has_failed or (self._unlogged and not entry.sync)
+                must_sync = self.has_failed or (self.bases.unlogged and not entry.sync)
                 epoch.store.append(epoch.state, then) if must_sync else then()
 
         def synced() -> None:
-            self._unlogged -= 1
+            self.bases.unlogged -= 1
 
         if entry.sync:
-            self._unlogged += 1
+            self.bases.unlogged += 1
             epoch.store.append(epoch.state, synced)
         if piece is None or entry.sync:
             return self._writer.after_earlier(written)
@@ -120,7 +114,7 @@ class PutWrites:
     def _add(
         self, name: str, rank: int, put: m.Put | m.WritePut, piece: Buffer, then: Callable[[], None]
     ) -> None:
-        self.files.note((name, rank, put.output), put.time)
+        self.files.note(name, rank, put)
         self._writer.write(self._author(name, rank), msgpack.encode(put), piece, then)
 
     def _author(self, component: str, rank: int) -> bytes:
@@ -130,11 +124,14 @@ class PutWrites:
 class NearWrites:
     """Writes the slots that ranks ask for, and holds the answers to puts that come by the log."""
 
-    def __init__(self, epoch: ShardEpoch, writes: PutWrites, syncs: PutSyncs) -> None:
-        self._epoch, self._writes, self._syncs = epoch, writes, syncs
+    def __init__(
+        self, epoch: ShardEpoch, writes: PutWrites, take_commits: Callable[[], None]
+    ) -> None:
+        self._epoch, self.writes, self._take_commits = epoch, writes, take_commits
         self._waiting: deque[tuple[int, Callable[[], None]]] = deque()
-        self._here = self._there = self._unsynced = 0
-        self._is_syncing = False
+        self._here = self._there = 0
+        self._puts, self._timer = Tally(), epoch.timer(self.tick)
+        """Of the puts since it last asked for bases."""
         self._callers: dict[Peer, RankSession] = {}
         self._lines: dict[Peer, Line] = {}
         self.handlers: Handlers = {
@@ -145,17 +142,22 @@ class NearWrites:
 
     def after(self, entry: m.LogEntry, piece: Buffer | None, then: Callable[[], None]) -> None:
         self._waiting.append((entry.number, then))
-        self._unsynced += 1
-        self._writes.write(entry, piece, partial(self._written_here, entry.number))
+        assert type(entry.write) is m.Put
+        self._count(entry.component, entry.rank, entry.write)
+        self.writes.write(entry, piece, partial(self._written_here, entry.number))
 
     def tick(self) -> None:
-        if self._is_syncing or self._unsynced < STEPS_A_SYNC:
+        epoch = self._epoch
+        if not (self._puts.is_due(STEPS_A_BASE) and epoch.is_settled):
             return
-        everyone = self._epoch.state.everyone()
-        outputs = [f"{name}.{output}" for name, _, each in everyone for output in each.streams]
-        if self._unsynced >= STEPS_A_SYNC * len(outputs):
-            self._unsynced, self._is_syncing = 0, True
-            self._syncs.after(dict.fromkeys(outputs, m.ANY), self._synced)
+        self._puts.reset()
+        self._take_commits()
+        before = [
+            (name, rank, output, stream.next)
+            for name, rank, member in epoch.state.everyone()
+            for output, stream in member.streams.items()
+        ]
+        epoch.context.peer(epoch.partner).send(m.WriteBase(epoch.shard, epoch.number, before))
 
     def closed(self, peer: Peer) -> None:
         self._callers.pop(peer, None)
@@ -165,21 +167,10 @@ class NearWrites:
         for line in self._lines.values():
             line.retire()
 
-    def _synced(self) -> None:
-        epoch, self._is_syncing = self._epoch, False
-        before = [
-            (name, rank, output, self._syncs.saved(name, rank, output))
-            for name, rank, member in epoch.state.everyone()
-            for output in member.streams
-        ]
-        saved = m.PutsSaved(epoch.shard, epoch.number, before)
-        epoch.context.peer(epoch.partner).send(saved)
-        self._writes.free(None, saved, None)
-
     def _open_line(self, peer: Peer, call: m.WriteLine, _: None) -> None:
         session = self._epoch.sessions.by_rank.get((call.component, call.rank))
         is_current = session is not None and session.attachment == (call.life, call.attachment)
-        if session and is_current and not self._writes.has_failed:
+        if session and is_current and not self.writes.has_failed:
             self._callers[peer] = session
         else:
             peer.close()
@@ -188,17 +179,23 @@ class NearWrites:
         session = self._callers.get(peer)
         if session is None or session.segment is None:
             return peer.close()
-        memory, self._unsynced = session.segment.memory, self._unsynced + 1
-        self._writes.answer_once_written(peer, session, put, memory.view(put.slot, put.size))
+        memory = session.segment.memory
+        self._count(session.component, session.rank, put)
+        self.writes.answer_once_written(peer, session, put, memory.view(put.slot, put.size))
         if peer not in self._lines and (line := peer.lend(partial(self._taken, session))):
             self._lines[peer] = line
-            self._writes.serve(line, session, memory)
+            self.writes.serve(line, session, memory)
         if line := self._lines.get(peer):
             line.grant(Grant(put, m.Stored(0)))
 
     def _taken(self, session: RankSession, put: m.WritePut, _: None) -> None:
-        self._writes.files.note((session.component, session.rank, put.output), put.time)
-        self._unsynced += 1
+        self.writes.files.note(session.component, session.rank, put)
+        self._count(session.component, session.rank, put)
+
+    def _count(self, component: str, rank: int, put: m.Put | m.WritePut) -> None:
+        self._puts.add((component, rank, put.output), put.size)
+        if self._puts.is_urgent(STEPS_A_BASE):
+            self._timer.set()
 
     def _written_here(self, number: int) -> None:
         self._here = max(self._here, number)

@@ -43,7 +43,7 @@ class Changes:
             self._touched.update((receipts.component, rank) for rank in receipts.unread)
         elif type(show := entry.write) is m.ShowPuts:
             self._touched.update(key for key in self._extents if key[0] == show.component)
-        elif type(entry.write) is not m.Sync:
+        elif type(entry.write) not in (m.Sync, m.WriteBase):
             self.forget()
 
     def touch(self, component: str, rank: int) -> None:

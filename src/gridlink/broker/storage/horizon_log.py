@@ -12,7 +12,7 @@ from msgspec import Struct, msgpack
 
 from gridlink.broker.disk import Disk
 from gridlink.broker.state.shard_state import ShardState
-from gridlink.broker.storage.put_log import LoggedPut
+from gridlink.broker.storage.put_log import Base, LoggedPut
 from gridlink.upgrade.digests import Digests
 from gridlink.wire.block_records import pack, unpack
 from gridlink.wire.env import Env, Timer
@@ -44,6 +44,8 @@ class StoredHorizons(Struct):
     """What an earlier release kept instead."""
     puts: list[LoggedPut] = []
     """Those in its log of puts, without their pieces."""
+    base: Base | None = None
+    """The newest there that is whole."""
 
 
 class HorizonLog:

@@ -4,16 +4,16 @@ A scheduler that ends a job kills processes, and not kernels. So a put that two 
 written outlives any one machine's crash.
 
 `wire/writer.h` writes the records. Each begins a block, and is a frame's header, an `Author` with
-the put's message, and the piece. A file counts up to its first bad head. A spent file is written
-over within its epoch, so old records may follow the new ones, but they are as true as ever.
+the put's message or a `Part`, and the piece. A file counts up to its first bad head. A spent file
+is written over within its epoch, so old records may follow the new ones, but they are still true.
 """
 
 import errno
 import logging
 import struct
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import partial
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec import Struct, msgpack
 
@@ -28,6 +28,9 @@ log = logging.getLogger(__name__)
 _HEADER = struct.Struct("<IQ16s")
 """The length of the head, the size of the piece, and the digest of the head."""
 _FILES_AN_EPOCH = 10**6
+_MOST_AGE = 11
+"""A base writes a piece again if its file ended more steps ago than this."""
+_LARGE_STEP = 1 << 20
 _SPARE_FILES = 4
 """Writing over cached pages costs a third of what new ones do: see journal/rings.md."""
 
@@ -69,7 +72,24 @@ class LoggedPut(Struct, array_like=True):
     digest: bytes
 
 
-_decode = msgpack.Decoder(tuple[Author, m.Put | m.WritePut]).decode
+class Part(Struct, tag=True, array_like=True):
+    """Of a base: a blob that came by no put, or else the frozen state."""
+
+    digest: bytes
+    entry: int = 0
+    """For the state, the number of its last entry."""
+
+    def encode(self) -> bytes:
+        return msgpack.encode(self)
+
+
+class Base(Struct, array_like=True, order=True):
+    entry: int
+    frozen: bytes
+
+
+_decode = msgpack.Decoder(tuple[Author, m.Put | m.WritePut | Part]).decode
+Record = tuple[LoggedPut | Part, Body]
 
 
 class PutLog:
@@ -97,13 +117,13 @@ class PutLog:
     def _cannot_remove(self, error: Exception) -> None:
         log.warning("cannot remove %s's old puts: %s", self.shard, error)
 
-    def read(self, origin: Origin) -> Iterator[tuple[LoggedPut, Body]]:
+    def read(self, origin: Origin) -> Iterator[Record]:
         """It blocks, and raises `OSError`."""
         for number, size in sorted(self.files.files().get(self.shard, {}).items()):
             if number // _FILES_AN_EPOCH == origin[2]:
                 yield from self._records(number, size, origin)
 
-    def _records(self, number: int, end: int, origin: Origin) -> Iterator[tuple[LoggedPut, Body]]:
+    def _records(self, number: int, end: int, origin: Origin) -> Iterator[Record]:
         read, at = partial(self.files.read, self.shard, number), 0
         while len(header := read(at, _HEADER.size)) == _HEADER.size:
             length, size, digest = _HEADER.unpack(header.tobytes())
@@ -115,10 +135,44 @@ class PutLog:
                 author.origin == origin
                 and (piece := Body(read(at + length, size))).digest == put.digest
             ):
-                name = author.component, author.rank, put.output, put.time
-                yield LoggedPut(*name, size, put.digest), piece
+                if isinstance(put, Part):
+                    yield put, piece
+                else:
+                    name = author.component, author.rank, put.output, put.time
+                    yield LoggedPut(*name, size, put.digest), piece
             at += length + size
             at += -at % BLOCK
+
+
+class Tally:
+    """Counts records, to tell when a file should end or a base is due."""
+
+    def __init__(self) -> None:
+        self._streams: set[Stream] = set()
+        self.count = self._size = 0
+
+    def add(self, stream: Stream, size: int) -> None:
+        self._streams.add(stream)
+        self.count, self._size = self.count + 1, self._size + size
+
+    def reset(self) -> None:
+        self.count = self._size = 0
+
+    def records_in(self, steps: float) -> float:
+        return steps * len(self._streams)
+
+    def is_due(self, steps: int) -> bool:
+        return self.count >= self.records_in(steps) > 0 or self.is_urgent(steps)
+
+    def is_urgent(self, steps: int) -> bool:
+        """Large records have half as many steps, and wait for no tick, to take few cached pages."""
+        return self._size >= steps * _LARGE_STEP / 2 and self.count >= self.records_in(steps / 2)
+
+
+class _FullFile(NamedTuple):
+    latest: dict[Stream, int]
+    """The last put of each stream that it may hold."""
+    count: int
 
 
 class FileRing:
@@ -130,30 +184,57 @@ class FileRing:
         self._file: File | None = None
         self._is_opening = False
         self._latest: dict[Stream, int] = {}
-        """The last put of each stream that the present file may hold."""
-        self._count = 0
-        self._full: dict[int, dict[Stream, int]] = {}
-        """The same, for each earlier file that is not spent."""
+        self._tally = Tally()
+        """These two are of the present file."""
+        self._full: dict[int, _FullFile] = {}
+        """The earlier files that are not spent, oldest first."""
         self._spent: list[int] = []
+        self._since: dict[bytes, int] = {}
+        """By digest, a number. That file or a later one has the piece, and none is spent."""
         self._open_next()
 
     @property
     def is_full(self) -> bool:
-        return len(self._full) > MOST_FULL_FILES
+        most = self._tally.records_in(STEPS_A_FILE * MOST_FULL_FILES)
+        return (
+            len(self._full) > MOST_FULL_FILES and sum(f.count for f in self._full.values()) > most
+        )
 
-    def note(self, stream: Stream, time: int) -> None:
-        """The writer has been given this put."""
+    def note(self, component: str, rank: int, put: m.Put | m.WritePut) -> None:
+        """The writer has been given this put.
+
+        A piece counts from its first record, since a later one may be of a slot that has changed.
+        """
+        stream, time = (component, rank, put.output), put.time
         self._latest[stream] = max(time, self._latest.get(stream, time))
-        self._count += 1
+        self._since.setdefault(put.digest, self._number)
+        self._tally.add(stream, put.size)
+        if self._tally.is_urgent(STEPS_A_FILE):
+            self.tick()
+
+    def renew(self, digests: Iterable[bytes]) -> list[bytes]:
+        """Those that no recent file has. The caller gives them to the writer at once."""
+        least, later = self._number, self._tally.count
+        while later <= self._tally.records_in(_MOST_AGE) and least - 1 in self._full:
+            least, later = least - 1, later + self._full[least - 1].count
+        lacking = [digest for digest in digests if self._since.get(digest, least - 1) < least]
+        self._since |= dict.fromkeys(lacking, self._number)
+        self._tally.count += len(lacking)
+        return lacking
+
+    def oldest_with(self, digests: Collection[bytes]) -> int:
+        """The first file that these pieces, or the records that are written next, may be in."""
+        return min((self._since[digest] for digest in digests), default=self._number)
 
     def tick(self) -> None:
-        if self._count >= STEPS_A_FILE * len(self._latest) > 0 and not self._is_opening:
+        if self._tally.is_due(STEPS_A_FILE) and not self._is_opening:
             self._open_next()
 
-    def free(self, saved: Mapping[Stream, int]) -> None:
-        """Both holders' disks have the puts before these times. Other streams have left."""
-        for number, latest in list(self._full.items()):
-            if all(time < saved.get(stream, m.ANY) for stream, time in latest.items()):
+    def free(self, before: Mapping[Stream, int], oldest: int) -> None:
+        """A written state has the puts before these times, and needs no file before `oldest`."""
+        self._since = {digest: number for digest, number in self._since.items() if number >= oldest}
+        for number, (latest, _) in list(self._full.items()):
+            if number < oldest and all(t < before.get(key, m.ANY) for key, t in latest.items()):
                 del self._full[number]
                 self._spent.append(number)
         spares = 0 if self._writer.progress()[2] else _SPARE_FILES  # The disk may be full.
@@ -171,12 +252,13 @@ class FileRing:
         """A put that a thread hands over just now counts for both files."""
         lines = self._puts.env.lines
         lines.take_in()
-        latest, self._latest, self._count = self._latest, {}, 0
+        latest, count, self._latest = self._latest, self._tally.count, {}
+        self._tally.reset()
         self._writer.switch_to(file)
         lines.take_in()
         if self._file is not None:
             late = {key: max(time, latest.get(key, time)) for key, time in self._latest.items()}
-            self._full[self._number] = latest | late
+            self._full[self._number] = _FullFile(latest | late, count)
         else:
             self._latest = latest | self._latest
         self._file, self._number, self._is_opening = file, self._number + 1, False

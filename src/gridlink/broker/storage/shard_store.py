@@ -146,6 +146,15 @@ class ShardStore:
     def busy(self) -> bool:
         return self._busy or self._state is not None
 
+    @property
+    def digests(self) -> set[bytes]:
+        """Of the blobs that the state on disk names."""
+        return set(self._places)
+
+    def has(self, blob: Blob) -> bool:
+        """Whether the state on disk names it. So will each later one, while the shard keeps it."""
+        return blob.place is not None and blob.digest in self._places
+
     def discount(self, pause: float) -> None:
         """The broker has been frozen for so long, which was no fault of the disk."""
         self._began = min(self._env.now(), self._began[0] + pause), self._began[1]

@@ -28,10 +28,11 @@ class Written(ToShard):
     number: int
 
 
-class PutsSaved(ToShard):
-    """From near to far: by component, rank and output, the first put that a disk may lack."""
+class WriteBase(ToShard):
+    """From near to far, for the log. It changes nothing, but each holder then writes a base."""
 
     before: list[tuple[str, int, str, int]]
+    """By component, rank and output. Either holder's state has the earlier puts from here on."""
 
 
 class Sync(ToShard):

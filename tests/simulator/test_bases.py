@@ -1,0 +1,121 @@
+"""In a job, old files of puts are written over with no sync, and a crash still takes nothing."""
+
+import numpy as np
+import pytest
+
+from gridlink.broker.replication import bases, put_writes, replica
+from gridlink.broker.replication.state_transfer import Donor
+from gridlink.broker.storage.put_log import FileRing
+from gridlink.config.spec import RunSpec
+from tests.simulator import faults
+from tests.simulator.clock import Breach, sleep
+from tests.simulator.puppet import Puppet, joined, result
+from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Scenario, component
+from tests.simulator.scripting import AIR, HOME, OCEAN, expect, far_holder
+from tests.simulator.world import World
+
+HOLDERS = {"near": lambda _: HOME, "far": far_holder}
+WINDOW = 40
+
+
+@pytest.fixture(autouse=True)
+def bases_between_folds(monkeypatch):
+    """Otherwise each base would come just after a fold, and name no piece."""
+    monkeypatch.setattr(put_writes, "STEPS_A_BASE", 13)
+
+
+def play(story, checkpoint_every=0):
+    """The air reads means. With checkpoints it reads each step, and they are kept for it."""
+    kind = {} if checkpoint_every else {"every": WINDOW, "reduce": "mean"}
+    air = component(1, "ocean", False, checkpoint_every, **kind)
+    run = RunSpec(components={"ocean": component(1), "air": air})
+    scenario = Scenario(run, {OCEAN: HOME, AIR: "b1"}, brokers=5, traces=True, in_job=True)
+
+    def script(world):
+        joined(world, OCEAN), joined(world, AIR)
+        story(world)
+
+    World(scenario, 0, model=Puppet).play(script)
+
+
+def put_steps(world, stop, first=0, varying=True):
+    for time in range(first, stop):
+        result(world.ranks[OCEAN].put(time, varying=varying))
+        sleep(0.1)
+
+
+def read(world, time):
+    return result(world.ranks[AIR].begin(lambda link: link.get(INPUT, time)[FIELD]))
+
+
+def first_unsaved_after_a_crash(world, name, kept=lambda numbers: ()):
+    """That machine's kernel had written back only the `kept` files of puts."""
+    files = world.disks[name].puts
+    numbers = kept(sorted(files.files()[HOME]))
+    files.content = {(HOME, number): files.content[HOME, number] for number in numbers}
+    files._synced |= files.content
+    faults.end_uncleanly(world, [name], 0)
+    expect(lambda: world.ranks[OCEAN].link and world.ranks[AIR].link, 60)
+    return result(world.ranks[OCEAN].begin(lambda link: link.next_time(OUTPUT)))
+
+
+def synced_steps(world):
+    states = (
+        world.brokers[name(world)].node.replicas[HOME].store.load() for name in HOLDERS.values()
+    )
+    return [state.members["ocean"][0].streams[OUTPUT].next for state in states]
+
+
+def crash_and_read_means(crashed, steps, varying=True, **more):
+    def story(world):
+        put_steps(world, steps, varying=varying)
+        assert max(synced_steps(world)) <= 1
+        assert first_unsaved_after_a_crash(world, HOLDERS[crashed](world), **more) == steps
+        put_steps(world, 2 * WINDOW + 1, steps, varying)
+        for time in WINDOW, 2 * WINDOW:
+            np.testing.assert_allclose(read(world, time), 1 + varying * (time - (WINDOW - 1) / 2))
+
+    play(story)
+
+
+@pytest.mark.parametrize("steps", [WINDOW - 3, 2 * WINDOW - 5], ids=["begun", "one is unread"])
+@pytest.mark.parametrize("varying", [True, False], ids=["varying", "constant"])
+@pytest.mark.parametrize("crashed", HOLDERS)
+def test_a_mean_outlives_a_crash_though_nothing_was_synced(crashed, varying, steps):
+    crash_and_read_means(crashed, steps, varying)
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+@pytest.mark.parametrize("crashed", HOLDERS)
+def test_a_crashed_machine_may_have_only_its_latest_files(crashed, count):
+    crash_and_read_means(crashed, 2 * WINDOW - 5, kept=lambda numbers: numbers[-count:])
+
+
+@pytest.mark.parametrize("crashed", HOLDERS)
+def test_steps_that_are_kept_for_a_checkpoint_are_synced(crashed):
+    def story(world):
+        for time in range(steps := 4 * bases.MOST_KEPT_STEPS):
+            put_steps(world, time + 1, time)
+            read(world, time)
+        assert min(synced_steps(world)) > steps - bases.MOST_KEPT_STEPS
+        assert first_unsaved_after_a_crash(world, HOLDERS[crashed](world)) == steps
+        for time in range(steps):
+            np.testing.assert_allclose(read(world, time), 1 + time)
+
+    play(story, checkpoint_every=1000)
+
+
+@pytest.mark.parametrize(
+    "mutation",
+    [
+        (Donor, "_take_in_base", lambda *_: None),
+        (replica, "newest_whole", lambda found, _: min(found, default=None)),
+        (FileRing, "oldest_with", lambda ring, _: ring._number),
+    ],
+    ids=["bases are ignored", "the oldest is taken", "their pieces are written over"],
+)
+def test_each_rule_is_needed(monkeypatch, mutation):
+    monkeypatch.setattr(*mutation)
+    with pytest.raises(Breach):
+        for steps in range(WINDOW + 4, WINDOW + 12):
+            crash_and_read_means("near", steps)
