@@ -1,12 +1,15 @@
 """A scheduler ends all of a job's brokers at once, so two machines must have written its puts."""
 
 from concurrent.futures import FIRST_COMPLETED, wait
+from contextlib import suppress
 from resource import RLIM_INFINITY, RLIMIT_FSIZE
 
+import numpy as np
 import pytest
 
+from gridlink import Grid
 from gridlink.client import admin
-from tests.harness import PATIENCE
+from tests.harness import PATIENCE, wait_until
 from tests.support.launch.runs import coupled
 from tests.support.slurm.cluster import submit  # noqa: F401
 from tests.support.stories import GRID, Pending, check, exchange, pair, put, read
@@ -50,6 +53,37 @@ def test_a_killed_job_that_lost_one_machines_cache_has_every_put(start_run, monk
         check(frame, sum(frame.window) / 2)
     run.down()
     assert not list(run.dir.rglob("*.puts"))
+
+
+@pytest.mark.parametrize("crashed", [0, 1], ids=["near", "far"])
+def test_files_of_puts_become_the_copy_that_is_kept_for_a_checkpoint(
+    start_run, monkeypatch, crashed
+):
+    monkeypatch.setenv("PBS_JOBID", "17.server")
+    run = start_run(pair({}, {"checkpoint_every": 10_000}))
+    grid = Grid.rectilinear(np.linspace(0, 360, 361), np.linspace(-90, 90, 181))
+    ocean, air = run.join("ocean", grid=grid), run.join("air", grid=grid)
+    times = range(0, 400, 10)
+    for time in times:
+        ocean.put("out", time, {"x": np.full(grid.shape, float(time))})
+        air.get("ocean", time)
+    for holder in (holders := run.holders("ocean")):
+        disk = run.folder.data_dir(holder)
+        wait_until(lambda disk=disk: any(map(_is_a_file_of_puts, disk.rglob("*.shard"))))
+    for name in (brokers := list(run.broker_processes())):
+        run.pause_broker(name)
+    run.kill_broker(*brokers)
+    for file in list(run.folder.data_dir(holders[crashed]).rglob("*.puts")):
+        file.unlink()
+    run.up()
+    with run.join("ocean", grid=grid), run.join("air", grid=grid) as air:
+        for time in times:
+            np.testing.assert_allclose(air.get("ocean", time)["x"], time)
+
+
+def _is_a_file_of_puts(file):
+    with suppress(FileNotFoundError), file.open("rb") as opened:
+        return b"ocean" in (head := opened.read(64)) and not head.startswith(b"GRIDLINK")
 
 
 def test_a_run_that_recovers_together_is_not_synced(start_run, monkeypatch):

@@ -201,22 +201,33 @@ class _PutFiles(_Beside):
         super().__init__(disk)
         self._names = []
         """By descriptor."""
-        self.reused = 0
+        self.reused, self.linked = 0, {}
 
     def open(self, shard, number, spent):
         self._may_fail()
         if spent is not None and (shard, spent) not in self.content:
             raise FileNotFoundError(errno.ENOENT, "No such file")
+        assert (shard, spent) not in self.linked, "one of the shard's own files is written over"
         old = self.content.pop((shard, spent), None)
         self.content[shard, number], self._synced[shard, number] = old or b"", old
         self.reused += spent is not None
         self._names.append((shard, number))
         return SimpleNamespace(descriptor=len(self._names) - 1, path=b"")
 
+    def link(self, shard, number, as_number):
+        self._may_fail()
+        if (shard, number) not in self.content:
+            raise FileNotFoundError(errno.ENOENT, "No such file")
+        self.linked[shard, number] = as_number
+        self._disk.content[shard, as_number] = self.content[shard, number]
+        self._synced.pop((shard, number), None)
+        self._may_fail()
+
     def write_at(self, descriptor, at, record):
         self._may_fail()
         if len(record) > self.free():
             raise OSError(errno.ENOSPC, "No space left on device")
+        assert self._names[descriptor] not in self.linked, "one of the shard's own files grows"
         if self.tearing:
             record = record[: self._random.randint(0, len(record))]
         if (old := self.content.get(name := self._names[descriptor])) is not None:

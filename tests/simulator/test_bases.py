@@ -1,13 +1,19 @@
 """In a job, old files of puts are written over with no sync, and a crash still takes nothing."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
-from gridlink.broker.replication import bases, put_writes, replica
+from gridlink.broker.replication import put_writes
+from gridlink.broker.replication.bases import Bases, newest_whole
 from gridlink.broker.replication.state_transfer import Donor
+from gridlink.broker.state.blob import Blob, MemoryBudget
+from gridlink.broker.state.shard_state import ShardState, freeze
+from gridlink.broker.storage import put_log, shard_store
 from gridlink.broker.storage.put_log import FileRing
 from gridlink.config.spec import RunSpec
-from tests.simulator import faults
+from tests.simulator import faults, media
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.puppet import Puppet, joined, result
 from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Scenario, component
@@ -91,13 +97,30 @@ def test_a_crashed_machine_may_have_only_its_latest_files(crashed, count):
     crash_and_read_means(crashed, 2 * WINDOW - 5, kept=lambda numbers: numbers[-count:])
 
 
+@pytest.mark.parametrize("files", ["small", "large", "large, with no links"])
 @pytest.mark.parametrize("crashed", HOLDERS)
-def test_steps_that_are_kept_for_a_checkpoint_are_synced(crashed):
+def test_steps_that_are_kept_for_a_checkpoint_reach_the_disks(monkeypatch, crashed, files):
+    """A large file of puts becomes the kept copy, so its pieces are not written again."""
+    if files != "small":
+        monkeypatch.setattr(put_log, "_LEAST_KEPT_FILE", 1)
+        monkeypatch.setattr(put_log, "_LEAST_KEPT_PIECE", 0)
+        monkeypatch.setattr(shard_store, "files_to_empty", lambda *_: set())  # It is all padding.
+    if files.endswith("no links"):
+        monkeypatch.setattr(media._PutFiles, "link", Mock(side_effect=PermissionError))
+
     def story(world):
-        for time in range(steps := 4 * bases.MOST_KEPT_STEPS):
+        for time in range(steps := 70):
             put_steps(world, time + 1, time)
             read(world, time)
-        assert min(synced_steps(world)) > steps - bases.MOST_KEPT_STEPS
+        assert min(synced_steps(world)) > steps / 2
+        for name in (holder(world) for holder in HOLDERS.values()):
+            store, linked = (
+                world.brokers[name].node.replicas[HOME].store,
+                world.disks[name].puts.linked,
+            )
+            pieces = store.load().members["ocean"][0].streams[OUTPUT].feeds[f"air.{INPUT}"].reads
+            adopted = [each for each in pieces.values() if each.place.file in linked.values()]
+            assert len(adopted) > 0.7 * len(pieces) if files == "large" else not adopted
         assert first_unsaved_after_a_crash(world, HOLDERS[crashed](world)) == steps
         for time in range(steps):
             np.testing.assert_allclose(read(world, time), 1 + time)
@@ -109,13 +132,24 @@ def test_steps_that_are_kept_for_a_checkpoint_are_synced(crashed):
     "mutation",
     [
         (Donor, "_take_in_base", lambda *_: None),
-        (replica, "newest_whole", lambda found, _: min(found, default=None)),
+        (Bases, "_add", lambda _, part, data, then: then()),
         (FileRing, "oldest_with", lambda ring, _: ring._number),
     ],
-    ids=["bases are ignored", "the oldest is taken", "their pieces are written over"],
+    ids=["bases are ignored", "none is written", "their pieces are written over"],
 )
 def test_each_rule_is_needed(monkeypatch, mutation):
     monkeypatch.setattr(*mutation)
+    monkeypatch.setattr(put_log, "_SPARE_FILES", 0)  # So a spent file is gone at once.
     with pytest.raises(Breach):
-        for steps in range(WINDOW + 4, WINDOW + 12):
+        for steps in range(20, 2 * WINDOW, 6):
             crash_and_read_means("near", steps)
+
+
+def test_a_base_that_lacks_a_piece_is_passed_over():
+    def base(entry, *digests):
+        blobs = {each.hex(): Blob(MemoryBudget(0), each, 1) for each in digests}
+        return put_log.Base(entry, freeze(ShardState(1, schedules=blobs))[0])
+
+    found = [base(1), whole := base(2, b"a"), base(3, b"a", b"b")]
+    assert newest_whole(found, {b"a"}) == whole
+    assert newest_whole(found[1:], {b"b"}) is None

@@ -48,7 +48,7 @@ class PutWrites:
     def __init__(self, epoch: ShardEpoch, puts: PutLog) -> None:
         self._epoch, self._writer = epoch, epoch.env.writer()
         self._origin = origin_of(epoch.placement, len(epoch.state.rewinds))
-        self.files = FileRing(puts, self._writer, epoch.number)
+        self.files = FileRing(puts, self._writer, self._origin)
         self.began: float | None = None
         """When the write that is under way was first seen."""
         self.stall = StallNotice(epoch, lambda: self.began is not None)
@@ -77,6 +77,7 @@ class PutWrites:
 
     def seal(self) -> None:
         self._writer.close()
+        self.files.keeper = lambda: None  # A slow `open` must not keep the epoch's pieces alive.
 
     def serve(self, line: Line, session: RankSession, segment: SharedMemory | None = None) -> None:
         """The line's granted puts are written before they are answered. `files` must be told."""

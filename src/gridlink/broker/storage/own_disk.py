@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from gridlink.broker.disk import Chunk, FolderDisk
 from gridlink.broker.storage.put_log import PutFiles
 from gridlink.errors import ConfigError
-from gridlink.util.durable import sync_folder, write_whole
+from gridlink.util.durable import sync_file, sync_folder, write_whole
 from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import heirs, stamp
 from gridlink.wire.folder import RunFolder
@@ -141,3 +141,14 @@ class _PutFiles(_Beside):
             file = NamedFile(path, os.O_WRONLY | flags)
         self._own.require_no_heir()
         return file
+
+    def link(self, shard: str, number: int, as_number: int) -> None:
+        self._own.require_own()
+        path, own = self._file(shard, number), self._own._file(shard, as_number)
+        with self._watched():
+            os.link(path, own)
+            self._step(own.stat().st_size)
+            sync_file(own)
+            sync_folder(self._path)
+        self._own.uncache(shard, as_number)
+        self._own.require_no_heir()

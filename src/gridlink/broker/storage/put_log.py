@@ -17,6 +17,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec import Struct, msgpack
 
+from gridlink.broker.storage.shard_store import LinkedFile
 from gridlink.plan.disk_use import MOST_FULL_FILES, STEPS_A_FILE
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
@@ -31,6 +32,8 @@ _FILES_AN_EPOCH = 10**6
 _MOST_AGE = 11
 """A base writes a piece again if its file ended more steps ago than this."""
 _LARGE_STEP = 1 << 20
+_LEAST_KEPT_FILE, _LEAST_KEPT_PIECE = 1 << 20, 8 * BLOCK
+"""A smaller file is not worth a sync of its own, and one of smaller pieces has too much padding."""
 _SPARE_FILES = 4
 """Writing over cached pages costs a third of what new ones do: see journal/rings.md."""
 
@@ -51,6 +54,9 @@ class PutFiles(Protocol):
 
     def open(self, shard: str, number: int, spent: int | None) -> File:
         """Make a file for a `Writer`, or give a spent one this number."""
+
+    def link(self, shard: str, number: int, as_number: int) -> None:
+        """Sync a file that is written no more, and make it one of the shard's own files too."""
 
 
 class Author(Struct, array_like=True):
@@ -121,9 +127,21 @@ class PutLog:
         """It blocks, and raises `OSError`."""
         for number, size in sorted(self.files.files().get(self.shard, {}).items()):
             if number // _FILES_AN_EPOCH == origin[2]:
-                yield from self._records(number, size, origin)
+                yield from (record for record, _ in self._records(number, size, origin))
 
-    def _records(self, number: int, end: int, origin: Origin) -> Iterator[Record]:
+    def link(self, origin: Origin, number: int, as_number: int) -> LinkedFile:
+        """As `PutFiles.link`. It blocks, and raises `OSError`."""
+        size = self.files.files().get(self.shard, {}).get(number, 0)
+        pieces = {
+            (put.component, put.rank, put.output, put.time): (put.digest, offset)
+            for (put, _), offset in self._records(number, size, origin)
+            if isinstance(put, LoggedPut)
+        }
+        self.files.link(self.shard, number, as_number)
+        return LinkedFile(size, pieces)
+
+    def _records(self, number: int, end: int, origin: Origin) -> Iterator[tuple[Record, int]]:
+        """Those that are whole, each with the offset of its piece."""
         read, at = partial(self.files.read, self.shard, number), 0
         while len(header := read(at, _HEADER.size)) == _HEADER.size:
             length, size, digest = _HEADER.unpack(header.tobytes())
@@ -136,10 +154,10 @@ class PutLog:
                 and (piece := Body(read(at + length, size))).digest == put.digest
             ):
                 if isinstance(put, Part):
-                    yield put, piece
+                    yield (put, piece), at + length
                 else:
                     name = author.component, author.rank, put.output, put.time
-                    yield LoggedPut(*name, size, put.digest), piece
+                    yield (LoggedPut(*name, size, put.digest), piece), at + length
             at += length + size
             at += -at % BLOCK
 
@@ -161,6 +179,10 @@ class Tally:
     def records_in(self, steps: float) -> float:
         return steps * len(self._streams)
 
+    @property
+    def is_worth_keeping(self) -> bool:
+        return self._size >= max(_LEAST_KEPT_FILE, self.count * _LEAST_KEPT_PIECE)
+
     def is_due(self, steps: int) -> bool:
         return self.count >= self.records_in(steps) > 0 or self.is_urgent(steps)
 
@@ -172,15 +194,17 @@ class Tally:
 class _FullFile(NamedTuple):
     latest: dict[Stream, int]
     """The last put of each stream that it may hold."""
-    count: int
+    records: int
+    is_kept: bool
+    """Whether it may have become one of the shard's own files, which must not be written over."""
 
 
 class FileRing:
     """Gives an epoch's writer a new file every few steps, and reuses those that are spent."""
 
-    def __init__(self, puts: PutLog, writer: Writer, epoch: int) -> None:
-        self._puts, self._writer = puts, writer
-        self._number = epoch * _FILES_AN_EPOCH
+    def __init__(self, puts: PutLog, writer: Writer, origin: Origin) -> None:
+        self._puts, self._writer, self.link = puts, writer, partial(puts.link, origin)
+        self._number = origin[2] * _FILES_AN_EPOCH
         self._file: File | None = None
         self._is_opening = False
         self._latest: dict[Stream, int] = {}
@@ -191,14 +215,17 @@ class FileRing:
         self._spent: list[int] = []
         self._since: dict[bytes, int] = {}
         """By digest, a number. That file or a later one has the piece, and none is spent."""
+        self.keeper: Callable[[], Callable[[int], None] | None] = lambda: None
+        """Gives whom to tell of a file that has ended, if the shard keeps all its pieces."""
         self._open_next()
+
+    def has_more_than(self, steps: int) -> bool:
+        return sum(each.records for each in self._full.values()) > self._tally.records_in(steps)
 
     @property
     def is_full(self) -> bool:
-        most = self._tally.records_in(STEPS_A_FILE * MOST_FULL_FILES)
-        return (
-            len(self._full) > MOST_FULL_FILES and sum(f.count for f in self._full.values()) > most
-        )
+        most = MOST_FULL_FILES
+        return len(self._full) > most and self.has_more_than(STEPS_A_FILE * most)
 
     def note(self, component: str, rank: int, put: m.Put | m.WritePut) -> None:
         """The writer has been given this put.
@@ -216,7 +243,7 @@ class FileRing:
         """Those that no recent file has. The caller gives them to the writer at once."""
         least, later = self._number, self._tally.count
         while later <= self._tally.records_in(_MOST_AGE) and least - 1 in self._full:
-            least, later = least - 1, later + self._full[least - 1].count
+            least, later = least - 1, later + self._full[least - 1].records
         lacking = [digest for digest in digests if self._since.get(digest, least - 1) < least]
         self._since |= dict.fromkeys(lacking, self._number)
         self._tally.count += len(lacking)
@@ -233,12 +260,13 @@ class FileRing:
     def free(self, before: Mapping[Stream, int], oldest: int) -> None:
         """A written state has the puts before these times, and needs no file before `oldest`."""
         self._since = {digest: number for digest, number in self._since.items() if number >= oldest}
-        for number, (latest, _) in list(self._full.items()):
+        surplus: list[int] = []
+        for number, (latest, _, is_kept) in list(self._full.items()):
             if number < oldest and all(t < before.get(key, m.ANY) for key, t in latest.items()):
                 del self._full[number]
-                self._spent.append(number)
+                (surplus if is_kept else self._spent).append(number)
         spares = 0 if self._writer.progress()[2] else _SPARE_FILES  # The disk may be full.
-        if surplus := self._spent[spares:]:
+        if surplus := surplus + self._spent[spares:]:
             del self._spent[spares:]
             self._puts.remove(surplus)
 
@@ -253,12 +281,15 @@ class FileRing:
         lines = self._puts.env.lines
         lines.take_in()
         latest, count, self._latest = self._latest, self._tally.count, {}
+        keep = self.keeper() if self._tally.is_worth_keeping else None
         self._tally.reset()
         self._writer.switch_to(file)
         lines.take_in()
         if self._file is not None:
             late = {key: max(time, latest.get(key, time)) for key, time in self._latest.items()}
-            self._full[self._number] = _FullFile(latest | late, count)
+            self._full[self._number] = _FullFile(latest | late, count, keep is not None)
+            if keep:
+                self._writer.after_earlier(partial(keep, self._number))
         else:
             self._latest = latest | self._latest
         self._file, self._number, self._is_opening = file, self._number + 1, False

@@ -3,14 +3,17 @@
 A synced put, a checkpoint or a spill appends one record, with what has changed since the last.
 Requests that come during a write share the next one. A snapshot begins a new log: at each epoch, at
 `down`, and when the old one has grown long. Only then are files removed.
+
+In a job, a file of the log of puts may be adopted, so that its pieces are not written again.
 """
 
 import errno
 import logging
+from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -58,6 +61,14 @@ class ReadFailed(OSError):
     def __init__(self, digest: bytes, cause: str) -> None:
         super().__init__(cause)
         self.digest = digest
+
+
+class LinkedFile(NamedTuple):
+    """A file of puts that is on disk, under a number of the shard's own files."""
+
+    size: int
+    pieces: dict[tuple[str, int, str, int], tuple[bytes, int]]
+    """By component, rank, output and time, each piece's digest and offset."""
 
 
 def succeeds(read: Callable[[], object]) -> bool:
@@ -110,6 +121,7 @@ class ShardStore:
         self.error = ""
         self._state: ShardState | None = None
         self._loose: list[Blob] = []
+        self._offered: deque[tuple[ShardState, Callable[[int], LinkedFile]]] = deque()
         self._waiting: list[Callable[[], None]] = []
         self._busy = self._erased = self._checking = self._full = False
         self._began, self._took, self._must_vouch = (0.0, 0), 0.0, False
@@ -144,7 +156,7 @@ class ShardStore:
 
     @property
     def busy(self) -> bool:
-        return self._busy or self._state is not None
+        return self._busy or self._state is not None or bool(self._offered)
 
     @property
     def digests(self) -> set[bytes]:
@@ -243,6 +255,12 @@ class ShardStore:
         self._loose += blobs
         self._waiting.append(then)
         self._timer.set()
+
+    def adopt(self, state: ShardState, link: Callable[[int], LinkedFile]) -> None:
+        """`link` is a job that gives a file this number. The next record names its pieces."""
+        if not self.error:
+            self._offered.append((state, link))
+            self._timer.set()
 
     def spill_from(self, state: ShardState) -> None:
         """Free the memory of the state's blobs, writing out those that are not on disk yet."""
@@ -365,13 +383,37 @@ class ShardStore:
             self._penalty = min(2 * self._penalty, _LONGEST_FAILING)
             self._room_needed = self.size + self._began[1] if self._full else 0
         self._state, self._loose, self._waiting = None, [], []
+        self._offered.clear()
         self.syncs.clear()
         self._take([])
         self.changes = Changes()
         self.error, self._erased = "", self._busy
         self._remove(list(self._files))
 
+    def _adopt(self, state: ShardState, link: Callable[[int], LinkedFile]) -> None:
+        """If it fails, the pieces are written as any others."""
+        number = self._number = self._number + 1
+
+        def ended(file: LinkedFile | Exception) -> None:
+            self._files[number] = 0
+            if self._erased or isinstance(file, Exception):
+                self._remove([number])
+            else:
+                self._files[number] = file.size
+                self._full_at -= file.size
+                for name, (digest, offset) in file.pieces.items():
+                    piece = state.piece_named(" ".join(map(str, name)))
+                    if piece and piece.digest == digest and not piece.place:
+                        piece.place = Place(number, offset)
+            self._busy = self._erased = False
+            self._write()
+
+        self._busy, self._began = True, (self._env.now(), FILE_OF_BLOBS)
+        self._env.work("disk", partial(link, number), ended, ended)
+
     def _write(self) -> None:
+        if self._offered and not self._busy:
+            return self._adopt(*self._offered.popleft())
         if self._busy or not (self._state or self._loose):
             return
         state, loose, waiting = self._state, self._loose, self._waiting
