@@ -7,7 +7,8 @@ type
     none, no_horizon, one_disk, keep_failed_log, new_file_lacks_horizon, no_log_no_loss,
     start_by_marks, one_more, marks_never_made, early_horizon, no_refusal, one_source,
     by_first_put, lag_ignored, by_present_puts, refusal_forgotten, old_losses_count,
-    published_at_once, horizon_before_sync, rewind_forgives, earlier_losses_judged };
+    published_at_once, horizon_before_sync, rewind_forgives, earlier_losses_judged,
+    lag_unrecorded, lag_unheeded, lag_ended_early };
   -- A reader with checkpoints has the horizon of one that ACCEPTS. unsynced.m has its checkpoints.
   Reader: enum { FAILS, PREVENTS, ACCEPTS };
 
@@ -15,6 +16,7 @@ const
   FLAW: none; READER: FAILS; READS: 2; WIDTH: 1; LAG: 0; CUTS: 2;
   BAD_DISKS: 1;     -- Each is lost in a power cut, or cannot write its horizons.
   REWINDS: false;
+  STUCK_DISKS: false;   -- A disk may be done without, while the coordinator records that it lags.
   AHEAD: 2; PUTS: READS * WIDTH;
 
 type
@@ -30,6 +32,7 @@ var
   cursor, cursor_on_disk, marked: Count;
   horizon: Horizon;
   log: array [Holder] of record horizon: Horizon; present: boolean; end;
+  lags, skipped: array [Holder] of boolean;   -- the coordinator's record, and the holder's wish
   phase: enum { DEAD, REFUSED, READING };
   has: array [Source] of array [Step] of Generation;  returned: Count;   -- the referee
   cuts: 0..CUTS;  bad: 0..BAD_DISKS;  rewound, done: boolean;
@@ -39,6 +42,7 @@ function last(r: Count): 0..PUTS + WIDTH; begin return r * WIDTH; end;
 function has_rows(r: Read): boolean; begin return forall s: Source do last(r) < next[s] end; end;
 
 function on_disk(h: Holder): boolean; begin
+  if skipped[h] & (lags[h] | FLAW = lag_unrecorded) then return true; end;
   return !log[h].present | (log[h].horizon.read >= cursor & log[h].horizon.generation = generation);
 end;
 
@@ -77,7 +81,7 @@ procedure merge(other: Horizon); begin
 end;
 
 procedure begin_epoch(); begin
-  phase := DEAD; cursor_on_disk := cursor;
+  phase := DEAD; cursor_on_disk := cursor; clear lags; clear skipped;
   for h: Holder do log[h].present := true; log[h].horizon := horizon; end;
 end;
 
@@ -110,6 +114,11 @@ end;
 
 ruleset h: Holder do
   rule "a holder writes the horizon" true ==> begin log[h].horizon := horizon; log[h].present := true; end;
+  rule "a disk is late, and the other is not skipped" STUCK_DISKS & !skipped[1 - h] ==> begin skipped[h] := true; end;
+  rule "it has caught up" skipped[h]
+    & (FLAW = lag_ended_early | (log[h].horizon.read = horizon.read & log[h].horizon.generation = horizon.generation))
+  ==> begin skipped[h] := false; end;
+  rule "the coordinator hears of either" lags[h] != skipped[h] ==> begin lags[h] := skipped[h]; end;
   rule "a holder begins an empty file" FLAW = new_file_lacks_horizon ==> begin clear log[h].horizon; end;
   rule "a holder cannot write, and removes its file" log[h].present & bad < BAD_DISKS
   ==> begin bad := bad + 1; log[h].present := false; if FLAW != keep_failed_log then clear log[h].horizon; end; end;
@@ -142,7 +151,7 @@ ruleset loses: boolean; lost: Holder do
     whole := FLAW = no_log_no_loss; clear horizon;
     for h: Holder do
       if !(loses & h = lost) & (log[h].present | FLAW = keep_failed_log) then
-        whole := true; merge(log[h].horizon);
+        whole := whole | !lags[h] | FLAW = lag_unheeded; merge(log[h].horizon);
       end;
     end;
     if loses then bad := bad + 1; end;

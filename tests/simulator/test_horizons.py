@@ -1,17 +1,20 @@
 """Horizons, marks and refusals under random faults. `tracing.py` has the rules."""
 
 import pytest
+from msgspec.structs import replace
 
 from gridlink.broker.exchange.lost_reads import LostReads
+from gridlink.broker.replication.arrivals import Gathering
 from gridlink.broker.replication.horizon_gate import HorizonGate
 from gridlink.broker.replication.horizons_ahead import HorizonsAhead
+from gridlink.broker.replication.replica import Replica
 from gridlink.broker.replication.secured_reads import SecuredReads
 from gridlink.broker.state.shard_state import ShardState
 from gridlink.wire import messages as m
 from tests.simulator import faults, tracing
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.mutations import around
-from tests.simulator.scripting import AIR, ARCHIVE, after, holding, one_way
+from tests.simulator.scripting import AIR, ARCHIVE, HOME, after, expect, holding, one_way
 from tests.support.simulator.listening import listen
 
 
@@ -128,8 +131,9 @@ def test_renewals_come_in_time_and_no_put_is_written(reader, monkeypatch):
     assert max(held, default=0) <= 6  # Only a first get may meet the write that its join began.
 
 
-def waiting_readers(lost_reads, delivery, **settings):
-    scenario = one_way(air={"ranks": 2, "delivery": delivery}, traces=True, steps=30, **settings)
+def waiting_readers(lost_reads, delivery, air=None, **settings):
+    air = {"ranks": 2, "delivery": delivery} | (air or {})
+    scenario = one_way(air=air, traces=True, steps=30, **settings)
     scenario.homes["air", 1], scenario.timeouts = scenario.homes[AIR], (None,)
     tracing.give(scenario, "air", lost_reads)
     return tracing.world_of(scenario)
@@ -159,3 +163,84 @@ def test_such_a_get_returns_only_once_the_far_disk_has_answered(seconds):
         world.finish()
 
     waiting_readers("fail", "bundled", pace=0.005).play(script)
+
+
+def test_the_ranks_of_a_shard_share_one_write_for_each_read():
+    def script(world):
+        world.start()
+        after(world, AIR, "get", 5)
+        notes = listen(world, m.NoteHorizons)
+        world.finish()
+        sizes = [len(note.horizons.exact) for note in notes if note.horizons.exact]
+        assert sizes.count(2) >= 20 and len(sizes) <= 28
+
+    waiting_readers("fail", "bundled", pace=0.01).play(script)
+
+
+def test_a_batch_stops_waiting_for_ranks_that_do_not_come_and_never_waits_in_long_steps():
+    gathering = Gathering()
+
+    def waits(now, in_vain=True):
+        if left := gathering.seconds_left(now, is_whole=False):
+            assert not gathering.seconds_left(now + left, is_whole=not in_vain)
+        return bool(left)
+
+    assert [waits(0.1 * step) for step in range(8)] == [False, *[True] * 4, *[False] * 3]
+    assert [waits(11 + 0.1 * step) for step in range(3)] == [False, True, False]
+    assert [waits(22 + 0.1 * step, in_vain=False) for step in range(9)] == [False, *[True] * 8]
+    assert not any(waits(30 + step) for step in range(3))
+
+
+def beside_a_stuck_disk(story, holder, lost_reads="fail"):
+    """One disk of the air's shard is stuck from t=7 on. Neither holds the ocean's."""
+    scenario = one_way({"checkpoint_every": 12}, traces=True, ahead=4, steps=24, differing=True)
+    scenario.brokers, scenario.timeouts, scenario.pace = 7, (None,), 0.01
+    tracing.give(scenario, "air", lost_reads)
+
+    def script(world):
+        world.start()
+        after(world, AIR, "get", 6)
+        before, began = world.placements()["b4"], world.clock.now
+        assert not set(before.holders) & set(world.placements()[HOME].holders)
+        names = [each.name for each in before.holders]
+        (disk := world.disks[names.pop(holder)]).stuck = True
+        after(world, AIR, "get", 15)
+        assert world.placements()["b4"].epoch == before.epoch and world.clock.now < began + 2
+        story(world, disk, *names)
+        world.finish()
+
+    return tracing.world_of(scenario).play(script).horizons
+
+
+@pytest.mark.parametrize("holder", [0, 1], ids=["near", "far"])
+@pytest.mark.parametrize("lost_reads", ["fail", "accept"])
+def test_gets_do_without_a_stuck_disk_until_it_has_caught_up(holder, lost_reads):
+    def story(world, disk, _):
+        def is_late():
+            return any(each.disk for each in world.placements()["b4"].late_disks)
+
+        assert is_late()
+        disk.stuck = False
+        expect(lambda: not is_late(), 2)
+
+    beside_a_stuck_disk(story, holder, lost_reads)
+
+
+def lose_the_other_disk(world, disk, other):
+    world.start_rank = lambda key, *_, start=world.start_rank, **__: start(key, differs=True)
+    world.faults.append("stuck disk")
+    world.clock.later(0.1, lambda: setattr(disk, "stuck", False))
+    faults.power_cut(world, 0.5, bad_disk=(other, "empty"))
+
+
+@around(Replica, "_stored_horizons")
+def lag_unheeded(real, replica, placement):
+    return real(replica, replace(placement, late_disks=()))
+
+
+@pytest.mark.parametrize("holder", [0, 1], ids=["near", "far"])
+def test_that_disk_alone_does_not_clear_a_reader_after_a_power_cut(holder, monkeypatch):
+    assert AIR in beside_a_stuck_disk(lose_the_other_disk, holder).refusals
+    lag_unheeded(monkeypatch)
+    with pytest.raises(Breach, match=r"^(versions|repeats)"):
+        beside_a_stuck_disk(lose_the_other_disk, holder)

@@ -2,7 +2,8 @@
 
 These rules add to the referee's, which forgets the reads that came before a power cut:
 
-- At each get, either holder's disk would show after a power cut that the read may have been made.
+- At each get, either holder's disk would show after a power cut that the read may have been made,
+  unless the coordinator's records say that it is late.
 - A read that comes again is marked. Under "fail" and "prevent", no marked read is two past those.
 - A reader that does not accept lost reads never goes on beside a second version of a step.
 - Only "fail" is refused, and only after an unclean end. Its user then lets it accept.
@@ -155,7 +156,8 @@ class HorizonReferee:
             return
         for holder in placement.holders:
             broker = world.brokers[holder.name]
-            if broker.alive and broker.card.life == holder.life:
+            is_late = any(each.disk == holder.name for each in placement.late_disks)
+            if broker.alive and broker.card.life == holder.life and not is_late:
                 log = broker.node.replicas[session.shard].horizons
                 found = log.read(placement.generation, 0, placement.epoch)
                 self.audits += found.whole

@@ -138,7 +138,8 @@ def last_status(folder: RunFolder) -> Status:
 
 
 def detach(folder: RunFolder, component: str, timeout: float = 10) -> None:
-    _ask(folder, m.Detach(1, component), timeout)
+    """It waits for the disks of the component's sources, for as long as a coordinator does."""
+    _ask(folder, m.Detach(1, component), timeout, wait_on=lambda: _at_work(folder, 1, None))
 
 
 def drain(folder: RunFolder, broker: str, timeout: float = 600, lost: bool = False) -> None:

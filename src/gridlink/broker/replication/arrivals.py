@@ -1,10 +1,13 @@
 """Hears by shared memory whose rows have come, so that a native get sends no `SecureRead`.
 
 A rank writes the read into its `ARRIVED` word, and sleeps on its `SECURED` word. One batch of an
-input's reads is under way at a time, and the reads that come meanwhile make the next.
+input's reads is under way at a time, and the reads that come meanwhile make the next. Where reads
+follow each other quickly, a batch also waits briefly for the shard's other ranks. That saves most
+of the writes (journal/the-default-reader.md).
 """
 
 from collections.abc import Callable
+from math import inf
 
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.sessions import RankSession
@@ -14,6 +17,42 @@ from gridlink.wire.segment import ARRIVED, SECURED, Segment
 
 Reads = dict[RankSession, int]
 """The time of one read for each of some ranks."""
+GATHERING = 0.04
+"""The most seconds for which a batch waits for other ranks."""
+_QUICK = 0.25
+"""It waits only if the last batch began within so many seconds."""
+_MOST_MISSES, _RESPITE = 4, 10.0
+"""After so many waits in vain in a row, only one is made in so many seconds. One rank may be idle,
+or may come only once another's get has returned."""
+
+
+class Gathering:
+    """Decides for how long an input's next batch waits."""
+
+    def __init__(self) -> None:
+        self._last_batch = self._last_miss = -inf
+        self._misses = 0
+        self._until: float | None = None
+
+    def seconds_left(self, now: float, is_whole: bool) -> float:
+        """0 if the batch is to begin. It is whole if every rank has come to its read."""
+        if self._until is None:
+            is_resting = self._misses >= _MOST_MISSES and now < self._last_miss + _RESPITE
+            if not (is_whole or is_resting) and now < self._last_batch + _QUICK:
+                self._until = now + GATHERING
+                return GATHERING
+        elif is_whole:
+            self._misses = 0
+        elif (left := self._until - now) > 1e-6:
+            return left
+        else:
+            self._misses, self._last_miss = self._misses + 1, now
+        self._last_batch, self._until = now, None
+        return 0.0
+
+    def end(self) -> None:
+        """No read is waiting."""
+        self._until = None
 
 
 class Arrivals:
@@ -27,7 +66,8 @@ class Arrivals:
         self._segments: dict[RankSession, Segment] = {}
         self._watch: ReadWatch | None = None
         self._is_busy = False
-        self._timer = epoch.timer(self._take)
+        self._timer, self._overdue = epoch.timer(self._take), epoch.timer(self._take)
+        self._gathering = Gathering()
 
     def secured(self, session: RankSession, time: int) -> None:
         """Tell the rank so. Its first such word also says that near watches it."""
@@ -66,20 +106,26 @@ class Arrivals:
         if self._watch is None:
             courier = self._epoch.env.courier
             self._watch = ReadWatch(courier, [*segments.values()], word + ARRIVED, self._timer.set)
-        reads, limits = {}, []
+        reads, limits, least = {}, [], m.ANY
         for session, segment in segments.items():
             arrived, secured = segment.arrival(word)
             limits.append(secured + 1)
+            least = min(least, max(arrived, secured))
             if arrived > m.ANY:  # Its memory is spoilt.
                 del segments[session]
                 return self._unwatch()
             if arrived > secured:
                 reads[session] = arrived - 1
-        if reads:  # No rank need ring while a batch is under way.
-            self._is_busy, limits = True, [m.ANY] * len(limits)
-        self._watch.arm(m.ANY, limits)
-        if reads:
-            self._secure(reads, self._end_batch)
+        if not reads:
+            self._gathering.end()
+            return self._watch.arm(m.ANY, limits)
+        time, no_limits = min(reads.values()), [m.ANY] * len(limits)
+        if left := self._gathering.seconds_left(self._epoch.env.now(), is_whole=least > time):
+            self._overdue.set(left)
+            return self._watch.arm(time + 1, no_limits)
+        self._is_busy = True
+        self._watch.arm(m.ANY, no_limits)  # No rank need ring while a batch is under way.
+        self._secure(reads, self._end_batch)
 
     def _end_batch(self) -> None:
         self._is_busy = False
