@@ -62,7 +62,7 @@ one answer for all of a shard's ranks. Models that take checkpoints pay none of 
 
 - In a job, puts are still synced, and a reader without checkpoints still has each get in its shard's log, whatever its `lost_reads`.
 - A synced shard that comes back from an old copy, which no mark shows to be old, records no loss. That is the limit in `docs/known-issues.md`.
-- A `"fail"` or `"prevent"` get takes the general path, and not the usual one.
+- A `"fail"` or `"prevent"` get took the general path, and waited for a stuck disk. [Both have since changed](the-default-reader.md).
 
 ## A reader with checkpoints could begin past a lost step
 

@@ -37,7 +37,10 @@ checkpoint where 0.7.0 sent 1,000, and 0.31 s of the coordinator's time against 
 A request names its rank's generation. A rank can outlive a power cut, and its shards would then answer for puts that they have lost (`answer_after_cut`).
 
 A close at first skipped the wait after a failed call, as its detach does. But a model that retries a call in its last step has finished all the same.
-Now only a close during an exception skips it.
+A close during an exception skipped it for longer, so that a crash would not be delayed. But such a rank may exit with 0 and count as finished, so every close now waits.
+
+`gridlink detach` waits too, but only after it has taken effect. It is the remedy for a dead reader whose steps fill a disk, so it must not need that disk first.
+A power cut before it returns may thus leave a detached reader with a lost step. The command has then not succeeded, and may be given again.
 
 An exit needs no wait of its own. A power cut already voids every exit of that job, but for a rank whose detach is final, and a job gives 0 only after its stop.
 

@@ -1,0 +1,68 @@
+# What a get must wait for, when its reader has set nothing
+
+**Problem.** A reader without checkpoints has `lost_reads = "fail"`. [Horizons](horizons-in-place-of-digests.md) made its gets slower than in 0.7.0: the whole
+job's step took 146 ms outside a job, where 0.7.0 took 109 and `"accept"` took 51. Each get was made by Python, and sent near a call that near's Python answered.
+
+**Decision.** The horizon stays exact. The get is native, asks by a word in shared memory, and shares one write with the other ranks of its shard.
+
+## What must be on a disk
+
+After an unclean end, the next start must refuse a reader that has read a lost put, and should refuse no other. So it has to tell "the get of t may have
+returned" from "the put of t never came". A killed job usually finds readers in the second state, and it loses no put. The start cannot tell it from a power cut,
+which may take both the put and every unsynced word about the read. So **one synced record must be written after the rows exist and before the get returns.**
+Either disk may be lost, so it goes to two, side by side. Nothing needs one record for each rank.
+
+| Option | Why not |
+| --- | --- |
+| A horizon that runs many reads ahead, as for `"accept"` | It always reaches past the last put. Every killed job would refuse its readers |
+| Begin the write as the get begins, beside the wait for the rows | The same, for each get that was waiting (`early_horizon`) |
+| Write as the rows land at near, before any get | A reader that is behind would be refused for a step that it never read |
+| Write nothing more once the reader has one unsynced put, since it is doomed already | Each sync at a source would first have to end that state at every reader, and so would wait for their disks. In a job no put is doomed |
+| Write the exact horizon without a sync, beside the logs of puts | A power cut can take both, and what is left equals a killed job |
+| Name the read for all the shard's ranks whose rows are on the board, once one has asked | Built and timed below. It can refuse a rank for its neighbour's read, does nothing for packets, and gained less than gathering |
+
+## The roofline
+
+The whole job has 62 shards, and each model rank gets two inputs in turn. That needs at least 2 × 62 records a step, or 248 synced writes of 4 KiB, all on the benchmark's one disk.
+Such a write took 0.5 to 0.7 ms, and 55 µs of processor time by itself or 100 µs through `FolderDisk`. With its messages, threads and turns it costs a broker about 0.75 ms.
+
+| Bound | Added to a step |
+| --- | --- |
+| Two writes in turn, on idle cores | about 1.5 ms |
+| 248 writes at 55 µs, on 32 cores | 0.4 ms |
+| The same at 0.75 ms | 6 ms |
+
+## What each change gains
+
+Outside a job, on 32 idle cores. One run went through all the variants twice, for 24 steps each, and there were three runs. Medians of those six, with their range:
+
+| Native gets, and | A step, ms | The brokers' processor time, ms |
+| --- | --- | --- |
+| A write whenever none is under way | 76 (73–83) | 1,160 |
+| That, for all ranks whose rows are on the board | 68 (67–103) | 1,070 |
+| Gathering for up to 3 ms | 73 (66–76) | 1,020 |
+| Gathering for up to 10 ms | 68 (67–72) | 1,000 |
+| The same, for all ranks whose rows are on the board | 69 (67–71) | 990 |
+| **Gathering for up to 40 ms** | **64 (63–67)** | 900 |
+| No write at all, which is unsafe | 46 (44–61) | 670 |
+
+So the native get alone took the step from 146 ms to 76. I had expected that to be nearly all, but ranks come to a get over tens of milliseconds, and a shard made
+5.3 writes a step where 2 would do. With gathering the write begins when the shard's last rank has its rows, and that rank never queues behind another write.
+
+Gathering delays the ranks that come early. That buys nothing in a long step, so it is used only while an input's batches come within 0.25 s of each other.
+A rank that is idle, or that comes only after another's get has returned, would cost each read 40 ms. So after four waits in vain there is only one in 10 s.
+
+FINAL
+
+## A stuck disk
+
+A get waited for a stuck disk until its shard had moved, which for near's disk took many seconds. It now does without that disk after a second. The stuck disk cannot say
+that it lacks a horizon, and after a power cut it might be the only one left. So the coordinator records it first, as it did for 0.7.0's digests, and again once the
+disk has caught up. `horizon.m` fails without each part (`lag_unrecorded`, `lag_unheeded`, `lag_ended_early`).
+
+A horizon far ahead on both disks, for use if only one is left, would need no coordinator. But then any one lost disk would refuse a reader that had lost nothing.
+
+## Not done
+
+- Merges, `between`, months and frames that are built ahead are still Python's gets, and each makes its own call to near.
+- A native writer would save most of the 0.75 ms. That is at most 6 ms of the whole job's step, and nothing that a model with a real step would notice.
