@@ -42,6 +42,9 @@ A close during an exception skipped it for longer, so that a crash would not be 
 `gridlink detach` waits too, but only after it has taken effect. It is the remedy for a dead reader whose steps fill a disk, so it must not need that disk first.
 A power cut before it returns may thus leave a detached reader with a lost step. The command has then not succeeded, and may be given again.
 
+A reader's close asked every source's shard, and so failed if both holders of a finished producer were dead. The coordinator now remembers which lives have closed with
+their puts on two disks, and asks no shard that has only those. A new coordinator does not know them, and asks as before.
+
 An exit needs no wait of its own. A power cut already voids every exit of that job, but for a rank whose detach is final, and a job gives 0 only after its stop.
 
 ## Disks that have gone back

@@ -165,6 +165,27 @@ def test_the_sync_outlasts_the_loss_of(fault):
     play(story)
 
 
+def test_a_reader_closes_without_the_holders_of_a_producer_that_has_closed():
+    def story(world, ocean, air):
+        ocean.close()
+        with holding(world, m.PutsSynced, lambda _, sent: sent.shard == HOME) as answers:
+            air.close()
+        assert not answers
+
+    play(story)
+
+
+def test_but_not_once_that_producer_has_joined_again():
+    def story(world, ocean, air):
+        ocean.close(), ocean.kill()
+        world.start_rank(OCEAN)
+        expect(lambda: world.ranks[OCEAN].link)
+        result(world.ranks[OCEAN].put(STEPS)), result(air.get(STEPS)), air.close()
+        assert first_unsaved_after_a_power_cut(world, HOME) == STEPS + 1
+
+    play(story)
+
+
 def test_a_checkpoint_that_a_power_cut_has_overtaken_is_not_recorded():
     def story(world, ocean, air):
         with holding(world, m.Sync) as requests:

@@ -21,7 +21,7 @@ def checkpoints_wait_for_no_source(real, finality, peer, request, then):
 
 
 def closes_wait_for_no_disk(monkeypatch):
-    monkeypatch.setattr(link, "await_disks", lambda *_: None)
+    monkeypatch.setattr(link, "await_disks", lambda *_, **__: None)
 
 
 @pytest.mark.parametrize("seed", range(16))

@@ -8,6 +8,7 @@ How far each shard was synced is recorded, so that disks which have gone back fu
 The requests are not: a broker repeats them to a new coordinator.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -79,6 +80,8 @@ class Finality:
         self._number = 0
         self._reached: dict[tuple[int, str, str], int] = {}
         """By fence, shard and output, as in `PutsSynced`."""
+        self._closed: dict[tuple[str, int], int] = {}
+        """By component and rank, the last life that has closed with all its puts on two disks."""
 
     def after(self, peer: Peer, request: Request, then: Callable[[], object]) -> None:
         """Call back once two disks have what the request rests on, or tell the peer why not."""
@@ -188,7 +191,7 @@ class Finality:
                 output, before = f"{coupling.producer}.{coupling.input.output}", time
                 if time < m.ANY:
                     before = coupling.puts_before(time)
-                needed += [(shard, output, before) for shard in source.shards]
+                needed += [(shard, output, before) for shard in self._open(coupling.producer)]
         found: dict[str, dict[str, int]] = {}
         for shard, output, before in needed:
             reached = self._reached.get((view.run.fence, shard, output), 0)
@@ -196,6 +199,14 @@ class Finality:
                 times = found.setdefault(shard, {})
                 times[output] = max(before, times.get(output, 0))
         return found
+
+    def _open(self, component: str) -> list[str]:
+        """Its shards, but for those whose ranks have all closed. Those need no further sync."""
+        ranks = self._registry.ranks(component)
+        places = enumerate(zip(ranks.shards, ranks.lives, strict=True))
+        closed = Counter(s for k, (s, life) in places if self._closed.get((component, k)) == life)
+        sizes = self._view.components[component].shards
+        return [shard for shard, size in sizes.items() if closed[shard] < size]
 
     def _ask(self, pending: _Round) -> None:
         for shard, before in pending.before.items():
@@ -218,6 +229,8 @@ class Finality:
             if failure:
                 wait.peer.send(m.Failed(wait.request.ticket, failure))
             else:
+                if isinstance(request := wait.request, m.AwaitDisks) and request.closed_life:
+                    self._closed[request.component, request.rank] = request.closed_life
                 wait.then()
 
     def _awaited(self) -> dict[_Wait, Placement]:

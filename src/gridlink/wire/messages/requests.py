@@ -107,6 +107,8 @@ class AwaitDisks(Request):
     component: str
     rank: int
     generation: int
+    closed_life: int = 0
+    """The rank's life, if that has closed and so makes no more puts."""
 
 
 class Detach(Command):
