@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, reduce
 from typing import Any, cast
 
 import numpy as np
@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from gridlink.grids import boxes, cover, edges, points, polygons
 from gridlink.grids.arrays import Bools, Floats, Ints, unit
+from gridlink.grids.batches import for_each, in_batches
 
 _PER_CELL = ("index", "mask", "model_area", "angle")
 _PER_POLYGON = ("lon", "lat", "lon_centres", "lat_centres")
@@ -88,11 +89,7 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
         if len(parts) == 1:
             return parts[0]
         first = np.unique(np.concatenate([part.index for part in parts]), return_index=True)[1]
-        merged = {
-            name: _concatenate([getattr(part, name) for part in parts])[first]
-            for name in parts[0]._per_cell()
-        }
-        return structs.replace(parts[0], **merged)
+        return structs.replace(parts[0], **_taken(_joined(parts), first))
 
     @staticmethod
     def versions(parts: Sequence["Cells"]) -> tuple["Cells", list[Ints]]:
@@ -102,10 +99,7 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
         """
         if len(parts) == 1:
             return parts[0], [np.arange(len(parts[0]))]
-        joined = {
-            name: _concatenate([getattr(part, name) for part in parts])
-            for name in parts[0]._per_cell()
-        }
+        joined = _joined(parts)
         _, first, each = np.unique(joined["index"], return_index=True, return_inverse=True)
         stands, own = first[each], np.arange(len(each))
         later = own[stands != own]
@@ -115,7 +109,7 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
         kept = own[stands == own]
         kept = kept[np.argsort(each[kept], kind="stable")]
         own[kept] = np.arange(len(kept))
-        union = structs.replace(parts[0], **{name: values[kept] for name, values in joined.items()})
+        union = structs.replace(parts[0], **_taken(joined, kept))
         return union, np.split(own[stands], np.cumsum([len(part) for part in parts[:-1]]))
 
     def _per_cell(self) -> dict[str, Any]:
@@ -231,7 +225,12 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
 
     def cover(self, rows: int, reach: float = 0.0) -> Bools:
         """Which of (rows, 2 * rows) bins lie within `reach` degrees of an unmasked cell."""
-        return cover.paint(cover.widen(self.boxes()[self.mask], reach), rows)
+        all_boxes = self.boxes()
+
+        def paint(batch: slice) -> Bools:
+            return cover.paint(cover.widen(all_boxes[batch][self.mask[batch]], reach), rows)
+
+        return reduce(np.logical_or, in_batches(paint, len(self)))
 
     def touching(self, bins: Bools) -> Bools:
         """For each cell: is it unmasked, and may it touch one of these bins?"""
@@ -262,9 +261,21 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
         return self if counts.all() else self.take(counts)
 
 
+def _joined(parts: Sequence[Cells]) -> dict[str, NDArray[Any]]:
+    """Each of the arrays that have a row for each cell, for all the parts end to end."""
+    names = list(parts[0]._per_cell())
+    joined = for_each(lambda name: _concatenate([getattr(part, name) for part in parts]), names)
+    return dict(zip(names, joined, strict=True))
+
+
+def _taken(arrays: dict[str, NDArray[Any]], places: Ints) -> dict[str, NDArray[Any]]:
+    taken = for_each(lambda values: values.take(places, axis=0), arrays.values())
+    return dict(zip(arrays, taken, strict=True))
+
+
 def _concatenate(arrays: list[NDArray[Any]]) -> NDArray[Any]:
     """Ranks that give their own corners may differ in how many they allow for."""
-    if arrays[0].ndim == 2:
+    if len({array.shape[1:] for array in arrays}) > 1:
         most = max(array.shape[1] for array in arrays)
         arrays = [np.pad(array, ((0, 0), (0, most - array.shape[1])), "edge") for array in arrays]
     return np.concatenate(arrays)

@@ -6,7 +6,7 @@ import numpy as np
 
 from gridlink.grids import _search
 from gridlink.grids.arrays import Floats, Ints, dot
-from gridlink.grids.batches import for_each
+from gridlink.grids.batches import for_each, in_batches
 
 _SLACK = 1e-12
 
@@ -42,12 +42,18 @@ class BoxTree:
 
 def _morton(points: Floats) -> Ints:
     """Codes with the bits of the three coordinates interleaved."""
-    points = points - points.min(initial=np.inf, axis=0)
-    whole = (points * ((2**20 - 1) / points.max(initial=_SLACK))).astype(np.int64)
+    least = np.array([each.min(initial=np.inf) for each in points.T])
+    most = np.array([each.max(initial=-np.inf) for each in points.T])
+    scale = (2**20 - 1) / max((most - least).max(), _SLACK)
     ten_bits = np.arange(1024)
     spaced = sum((ten_bits >> bit & 1) << 3 * bit for bit in range(10)) + np.zeros_like(ten_bits)
-    x, y, z = (spaced[whole >> 10] << 30 | spaced[whole & 1023]).T
-    return np.asarray(x << 2 | y << 1 | z)
+
+    def codes(batch: slice) -> Ints:
+        whole = ((points[batch] - least) * scale).astype(np.int64)
+        x, y, z = (spaced[whole >> 10] << 30 | spaced[whole & 1023]).T
+        return np.asarray(x << 2 | y << 1 | z)
+
+    return np.concatenate(in_batches(codes, len(points)))
 
 
 def coinciding(points: Floats, tolerance: Floats) -> Ints:

@@ -10,6 +10,7 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.spec import Method
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Ints, distinct
+from gridlink.grids.batches import for_each
 from gridlink.grids.cells import Cells
 from gridlink.plan import path_choice
 from gridlink.plan.cell_query import (
@@ -87,14 +88,16 @@ def build(
             mine[0] = mine[0]._replace(pieces=np.flatnonzero(sources.sizes))
 
     tables = _tables(routers, inboxes, sources, direct=False)
-    parts = {}
-    for rank, mine in inboxes.items():
-        lanes = _tables(routers, {rank: mine}, sources, direct=True) if direct else {}
-        parts[rank] = Part(
+
+    def part_of(rank: int) -> Part:
+        lanes = _tables(routers, {rank: inboxes[rank]}, sources, direct=True) if direct else {}
+        return Part(
             {sources.ranks[piece]: lane for piece, lane in lanes.items()},
-            [inbox.finish for inbox in mine],
+            [inbox.finish for inbox in inboxes[rank]],
             budget_areas(coupling, shares[rank]),
         )
+
+    parts = dict(zip(inboxes, for_each(part_of, inboxes), strict=True))
     bare = np.logical_or.reduce([d.router.counts == 0 for d in demands if not d.field_group.budget])
     schedule = ShardSchedule(
         direct,
@@ -187,15 +190,17 @@ def _inboxes(demand: _Demand, sources: Sources, direct: bool) -> tuple[dict[int,
     """Each rank's inbox, and the border cells of all. A bundle's choices hold for all its ranks."""
     _, router, cells, _ = demand
     senders = sources.senders(direct)
-    inboxes: dict[int, Inbox] = {}
-    border = 0
-    finished = np.zeros(len(router.counts), bool)
-    for group in [[rank] for rank in cells] if direct else [list(cells)]:
+
+    def route(group: list[int]) -> tuple[dict[int, Inbox], int]:
         wanted = distinct(np.concatenate([cells[rank] for rank in group]))
-        finished[wanted], count = router.choose(wanted, senders)
-        border += count
-        inboxes |= {rank: router.inbox(cells[rank], finished[cells[rank]]) for rank in group}
-    return inboxes, border
+        finished = np.zeros(len(router.counts), bool)
+        finished[wanted], border = router.choose(wanted, senders)
+        found = for_each(lambda rank: router.inbox(cells[rank], finished[cells[rank]]), group)
+        return dict(zip(group, found, strict=True)), border
+
+    routed = for_each(route, [[rank] for rank in cells] if direct else [list(cells)])
+    inboxes = {rank: inbox for found, _ in routed for rank, inbox in found.items()}
+    return inboxes, sum(border for _, border in routed)
 
 
 def _tables(

@@ -8,12 +8,16 @@ from msgspec import structs
 
 from gridlink.grids import edges, polygons
 from gridlink.grids.arrays import Bools, Floats, Ints, dot, locate
+from gridlink.grids.batches import in_batches
 from gridlink.grids.cells import Cells
 from gridlink.grids.search import BoxTree
 
 
 def rounded_corners(cells: Cells) -> Bools:
-    return edges.is_rounded(cells.lon) | edges.is_rounded(cells.lat)
+    def work(batch: slice) -> Bools:
+        return edges.is_rounded(cells.lon[batch]) | edges.is_rounded(cells.lat[batch])
+
+    return np.concatenate(in_batches(work, len(cells.lon)))
 
 
 def on_common_corners(target: Cells, source: Cells, rounding: float) -> Cells:
