@@ -27,6 +27,12 @@ class EqualCoasts(Geometry):
         return self._edges(name)[1:] > 121
 
 
+@dataclass(frozen=True)
+class WideLand(Geometry):
+    def _mask(self, name):
+        return self._edges(name)[1:] > (201 if name == "ocean" else 0)
+
+
 class Rank(Model):
     def _step_through(self, link, rewinds):
         self.history, outcomes = 0, self._world.outcomes
@@ -42,14 +48,15 @@ class Rank(Model):
 
 
 class Coast(Experiment):
-    def __init__(self, seed, loses, extensive=True, large=False):
+    def __init__(self, seed, loses, extensive=True, large=False, air=("b0", "b1"), geometry=None):
         output = OutputSpec(every=1, fields={FIELD: FieldSpec(extensive=extensive)})
         components = {
-            "air": replace(component(2), outputs={OUTPUT: output}),
+            "air": replace(component(len(air)), outputs={OUTPUT: output}),
             "ocean": component(3, "air", produces=False),
         }
-        homes = {("air", 0): "b0", ("air", 1): "b1"} | {("ocean", k): f"b{2 + k}" for k in range(3)}
-        geometry = Geometry(land=True) if loses else EqualCoasts()
+        homes = {("air", k): home for k, home in enumerate(air)}
+        homes |= {("ocean", k): f"b{2 + k}" for k in range(3)}
+        geometry = geometry or (Geometry(land=True) if loses else EqualCoasts())
         run = RunSpec(components=components, durability="disk", lost=30.0)
         scenario = Scenario(run, homes, 5, as_if_large=large, geometry=geometry)
         World.__init__(self, scenario, seed, model=Rank)
@@ -125,3 +132,30 @@ def test_only_an_input_with_totals_is_searched_or_told_of_all_shards(extensive):
             }
 
     Coast(0, loses=False, extensive=extensive, large=True).play(script)
+
+
+@pytest.mark.parametrize("large", [False, True])
+def test_once_searched_an_input_with_totals_has_only_its_neighbours_as_partners(large):
+    def script(world):
+        subscriptions = listen(world, m.SubscribeCursors)
+        world.start(), world.end()
+        pairs = {(each.origin, each.shard) for each in subscriptions}
+        assert ("b4", "b1") in pairs and ("b4", "b0") not in pairs
+
+    Coast(0, loses=False, large=large).play(script)
+
+
+@pytest.mark.parametrize("large", [False, True])
+def test_a_shard_that_lies_all_on_land_keeps_its_steps_for_an_input_that_is_refused(large):
+    """The next job's run file may send them to the sea."""
+
+    def script(world):
+        world.start(), world.end()
+        sleep(5)
+        node = world.brokers["b0"].node
+        coupling = node.view.couplings[f"ocean.{INPUT}"]
+        assert node.view.consumers_of(coupling, "b0") == []
+        assert node.replicas["b0"].state.feed(coupling, 1).floor == 0
+
+    air = ["b1", "b0", *["b1"] * 4]
+    Coast(0, loses=True, large=large, air=air, geometry=WideLand()).play(script)

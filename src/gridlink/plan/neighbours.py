@@ -85,9 +85,10 @@ class Neighbours:
         if shard in (side := self._consumers).places:
             compares = closes_seam(coupling) or read.conserves or read.budget
             beside = side.beside(shard) if compares else []
-            needs_all = read.strays != "drop" or may_lose(coupling)
-            fellows = [shard, *(side.names if needs_all else beside)]
-            found += [(coupling.consumer, fellows), (coupling.producer, self.senders(shard))]
+            is_searched = may_lose(coupling)  # The search for strays looks under masked cells too.
+            fellows = [shard, *(side.names if read.strays != "drop" or is_searched else beside)]
+            sources = self._producers.names if is_searched else self.senders(shard)
+            found += [(coupling.consumer, fellows), (coupling.producer, sources)]
         return found
 
     def with_coarsest(self, component: str, shards: list[str]) -> list[str]:
@@ -103,13 +104,13 @@ class Neighbours:
         ]
 
     def _reaches_anywhere(self, shard: str) -> bool:
-        """An input that `may_lose` looks under masked cells too, and may yet be given `strays`.
+        """A fill in a seam may have far fewer sources than the covers show.
 
-        A fill in a seam may have far fewer sources than the covers show. An earlier release's
-        footprints have no whereabouts, and its stored plans keep the partners that they had.
+        An earlier release's footprints have no whereabouts, and its stored plans keep the partners
+        that they had.
         """
         read, where = self._coupling.input, self._consumers.footprints[shard].whereabouts
-        if read.conserves or read.strays == "nearest" or may_lose(self._coupling):
+        if read.conserves or read.strays == "nearest":
             return True
         if not (where and self._is_located):
             is_plain = all(each.method == "conservative" for each in read.fields.values())

@@ -17,6 +17,7 @@ from gridlink.grids.cells import Cells
 from gridlink.plan import codec
 from gridlink.plan import loss_search as search
 from gridlink.plan.cell_query import Query, SourceCells
+from gridlink.plan.footprint import Footprint
 from gridlink.plan.registration_set import unpack_registrations
 from gridlink.upgrade.weights import keeps_totals_for_good
 from gridlink.wire import messages as m
@@ -44,7 +45,7 @@ class StraysSearch:
 
     def begin(self) -> None:
         coupling = self._coupling
-        producers = self._epoch.view.producers_for(coupling, self._epoch.shard)
+        producers = self._producers()
         reads = self._registry.reads_by_revision(coupling)
         is_first = self._epoch.shard == min(self._epoch.view.components[coupling.consumer].shards)
 
@@ -61,6 +62,12 @@ class StraysSearch:
 
         job = partial(self._naming_input, survey)
         self._registry.compute(coupling.consumer, job, lambda go_on: go_on(), self._failed)
+
+    def _producers(self) -> dict[str, Footprint]:
+        """All that have ranks, since the shard's partners lie only under its unmasked cells."""
+        shards = self._epoch.view.footprints[self._coupling.producer]
+        grid = self._coupling.output.grid
+        return {name: shards[name] for name in sorted(shards) if grid in shards[name].grids}
 
     def _sift(self, targets: search.Targets, answers: dict[str, Buffer]) -> None:
         def find() -> search.Suspects:
@@ -100,7 +107,7 @@ class StraysSearch:
 
     def _ask_all_sources(self, whole: search.Targets | None) -> None:
         coupling = self._coupling
-        producers = self._epoch.view.producers_for(coupling, self._epoch.shard)
+        producers = self._producers()
         shards = [
             n for n, each in producers.items() if each.grids[coupling.output.grid].owned.count
         ]
