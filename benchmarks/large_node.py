@@ -10,7 +10,9 @@ import os
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -121,6 +123,25 @@ def memory(pid: int, file: str, key: str) -> float:
     return 1024e-9 * int(Path(f"/proc/{pid}/{file}").read_text().split(f"\n{key}:")[1].split()[0])
 
 
+class Fullest(threading.Thread):
+    """The most that one node's processes have held at once, by a look twice a second."""
+
+    def __init__(self, nodes: list[list[int]]) -> None:
+        """Each node's broker comes first. It maps all the memory that its ranks share."""
+        super().__init__(daemon=True)
+        self._nodes, self.gigabytes = nodes, 0.0
+        self.start()
+
+    def run(self) -> None:
+        with suppress(OSError, IndexError):  # They have begun to exit.
+            while True:
+                for pids in self._nodes:
+                    own = sum(memory(pid, "status", "RssAnon") for pid in pids)
+                    shared = memory(pids[0], "status", "RssShmem")
+                    self.gigabytes = max(self.gigabytes, own + shared)
+                time.sleep(0.5)
+
+
 def measure(options: argparse.Namespace, top: Path, cells: dict[str, list[Any]]) -> None:
     spawn = multiprocessing.get_context("spawn")
     barrier, results = spawn.Barrier(2 * options.ranks + 1, timeout=_PATIENCE), spawn.SimpleQueue()
@@ -133,6 +154,11 @@ def measure(options: argparse.Namespace, top: Path, cells: dict[str, list[Any]])
     for each in ranks:
         each.start()
     archivers = [start_archiver(number) for number in range(options.archivers)]
+    archiving = [each.pid for each in archivers]
+    cards = [RunFolder(top / "run").card(broker) for _, broker, _ in _MODELS.values()]
+    brokers, pids = [card.pid for card in cards if card], [each.pid or 0 for each in ranks]
+    halves = pids[: options.ranks], pids[options.ranks :]
+    fullest = Fullest([[brokers[k], *halves[k], *archiving[k::2]] for k in range(2)])
     for _ in range(options.steps + 1):
         due.value = time.time() + 0.002 * options.ranks  # A barrier lets its ranks go one by one.
         barrier.wait()
@@ -141,9 +167,6 @@ def measure(options: argparse.Namespace, top: Path, cells: dict[str, list[Any]])
     while archivers and not (files := [*top.glob("run/archive/*.nc")]):
         assert all(each.poll() is None for each in archivers)
         time.sleep(0.1)
-    archiving = [each.pid for each in archivers]
-    cards = [RunFolder(top / "run").card(broker) for _, broker, _ in _MODELS.values()]
-    brokers, pids = [card.pid for card in cards if card], [each.pid or 0 for each in ranks]
     node = sum(memory(pid, "smaps_rollup", "Pss") for pid in brokers + pids + archiving) / 2
     peaks = [
         [memory(pid, "status", "VmHWM") for pid in some] for some in (brokers, pids, archiving)
@@ -159,6 +182,7 @@ def measure(options: argparse.Namespace, top: Path, cells: dict[str, list[Any]])
     print(f"first frames after the last join: {ended[0] - began[0]:.2f} s")
     print(f"exchange, mean and worst: {exchanges.mean():.0f}, {exchanges.max():.0f} ms")
     print(f"a node's memory at the end: {node:.2f} GB; its broker's peak: {max(peaks[0]):.2f}")
+    print(f"the fuller node's peak, without files' pages: {fullest.gigabytes:.2f} GB")
     print(f"a rank's peak, median and largest: {np.median(peaks[1]):.3f}, {max(peaks[1]):.2f} GB")
     if archivers:
         print(f"first file after the last join: {files[0].stat().st_mtime - began[0]:.1f} s")
