@@ -147,9 +147,9 @@ class Broker:
         self._world.later(_SUPERVISORS_SECONDS * random.random(), self._report_often, False)
         self._beat()
 
-    def exit(self) -> None:
+    def exit(self, within: float = _SUPERVISORS_SECONDS) -> None:
         self._exit = Exit(status=0, is_ok=True)
-        self.supervise(_SUPERVISORS_SECONDS)
+        self.supervise(within)
 
     def supervise(self, within: float = 0.0) -> None:
         """As the launcher of a share, which has one report on its way at a time."""
