@@ -3,6 +3,7 @@
 from itertools import cycle
 
 import pytest
+from msgspec.structs import replace
 
 from gridlink.client import admin
 from gridlink.cluster.slow_machines import SlowMachines
@@ -154,3 +155,43 @@ def test_a_shard_that_slows_each_of_its_holders_is_not_chased_round_the_cluster(
         expect(lambda: far_holder(world) != far, 25)
 
     play(one_way(steps=500, pace=0.3, hiccups=0, brokers=12), story)
+
+
+def test_a_shard_that_slows_its_second_holder_too_has_moved_only_once():
+    def story(world):
+        after(world, OCEAN, "put", 5)
+        before = epochs(world)[HOME]
+        overload(world, 40)
+        assert (epochs(world)[HOME] - before, busy(world)) == (1, [HOME])
+
+    play(one_way(steps=200, pace=0.3, hiccups=0, brokers=12), story)
+
+
+def guests_of(world, name):
+    return [s for s, p in world.placements().items() if name != s and name == p.far.name]
+
+
+def with_a_shard_on_each_broker(brokers=5):
+    scenario = one_way(steps=120, pace=1, hiccups=0, brokers=brokers, as_if_large=True)
+    ocean = replace(scenario.run.components["ocean"], ranks=brokers)
+    scenario.run = replace(scenario.run, components=scenario.run.components | {"ocean": ocean})
+    scenario.homes |= {("ocean", k): f"b{k}" for k in range(brokers)}
+    return scenario
+
+
+@pytest.mark.parametrize("trouble", ["slow", "silent"])
+def test_no_copy_returns_to_a_holder_until_it_has_been_well_for_a_minute(trouble):
+    def story(world):
+        after(world, OCEAN, "put", 5)
+        far = next(each for each in world.brokers if each > "b2" and guests_of(world, each))
+        if trouble == "slow":
+            sickness.slow_links(world, [world.machine(far)], 10, rate=5e5)
+            expect(lambda: slow(world), 10)
+            expect(lambda: not slow(world), 25)
+        else:
+            faults.suspect(world, far)
+        sleep(50)
+        assert not guests_of(world, far)
+        expect(lambda: guests_of(world, far), 25)
+
+    play(with_a_shard_on_each_broker(), story)

@@ -14,15 +14,20 @@ _FIRST_REST = 300.0
 """For so long a busy shard is left where it is. That doubles each time that it is found busy."""
 _WORSE = 2
 """A put that is so many times as late as a busy shard's usual ones is still looked into."""
+_LEARNING = 15.0
+"""Seconds. One put does not show what is usual, since it is reported while it still waits."""
 
 
 @dataclass
 class _Chase:
     left: set[str] = field(default_factory=set)
     """The holders that were named slow for this shard's late puts."""
+    untested: set[str] = field(default_factory=set)
+    """Those of them that have not been tested early, since the shard left."""
     moved_at: float = -inf
     lateness: float = 0.0
-    """Of the put by which it was last found busy."""
+    """Of its usual puts: the most in the first seconds after it was last found busy."""
+    learns_until: float = -inf
     rests_until: float = -inf
     rests: int = 0
 
@@ -38,7 +43,16 @@ class BusyShards:
     def explains(self, shard: str, lateness: float) -> bool:
         """Whether such a put is usual for a shard that is known to be busy."""
         chase = self._chases.get(shard, _Chase())
+        if self._now() < chase.learns_until:
+            chase.lateness = max(chase.lateness, lateness)
         return self._now() < chase.rests_until and lateness < _WORSE * chase.lateness
+
+    def take_untested(self, shard: str, slow: Container[str]) -> list[str]:
+        """The holders that it has lately left, and whose recovery would spare it another move."""
+        chase = self._chases.get(shard, _Chase())
+        untested, chase.untested = chase.untested, set()
+        is_recent = self._now() <= chase.moved_at + _ONE_CHASE
+        return sorted(name for name in untested if name in slow and is_recent)
 
     def is_to_blame(self, shard: str, lateness: float, holder: str, slow: Container[str]) -> bool:
         """For a holder that has just failed its tests. `slow` has the brokers that still are."""
@@ -48,7 +62,7 @@ class BusyShards:
         if any(name != holder and name not in slow for name in chase.left):
             chase.left.clear()
             chase.lateness, chase.rests_until = lateness, now + _FIRST_REST * 2**chase.rests
-            chase.rests += 1
+            chase.rests, chase.learns_until = chase.rests + 1, now + _LEARNING
             return True
         return False
 
@@ -56,4 +70,5 @@ class BusyShards:
         """The holder has been named slow for this shard's late puts."""
         chase = self._chases.setdefault(shard, _Chase())
         chase.left.add(holder)
+        chase.untested.add(holder)
         chase.moved_at = self._now()

@@ -47,6 +47,8 @@ _HEIR_TICKS = 100
 """For a spare to come in, though the broker that it was to replace is back. Later it is refused."""
 _UNREST_TICKS = 150
 """For which a broker's silence or exit counts as recent."""
+_PROBATION_TICKS = 600
+"""After a slow or silent spell. Such spells come in bursts, and each costs two moves of a copy."""
 _USUAL_LOSSES, _RESPITE_A_LOSS, _LONGEST_RESPITE = 3, 0.5, 8.0
 _LEAST_ROOM = 1 << 20
 _REFUSALS = 32
@@ -130,6 +132,8 @@ class Membership:
         self.shunned: set[int] = set()
         """The lives that get no more shards, since their disks failed as the run was stopping."""
         self.slow = {name: record.slow for name, record in self.known.items() if record.slow}
+        self._probations: dict[int, int] = {}
+        """By life, the tick at which each ends."""
         self.busy: set[str] = set()
         """The shards that slow whichever broker holds them."""
         self.cramped: dict[str, int] = {}
@@ -239,7 +243,13 @@ class Membership:
         if broker.silent:
             self.changed = True
             self._unreachable.pop(broker.holder.life, None)
+            if len(self.known) > FEW:  # A small run has too few brokers to do without one.
+                self._probations[broker.holder.life] = self.ticks + _PROBATION_TICKS
         broker.heard, broker.probed, broker.silent = self.ticks, None, False
+
+    def is_on_probation(self, holder: Holder) -> bool:
+        """Whether it was slow or silent too lately to be given a copy just to even out the load."""
+        return self.ticks < self._probations.get(holder.life, 0)
 
     def begin_silence(self, life: int) -> None:
         self._silent_since[life] = self.ticks
@@ -303,6 +313,8 @@ class Membership:
         self.slow.pop(name, None)
         if slowness:
             self.slow[name] = slowness
+        else:
+            self._probations[record.card.life] = self.ticks + _PROBATION_TICKS
         self._records.write(f"broker/{name}", record)
         self.changed = True
 

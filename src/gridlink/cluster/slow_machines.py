@@ -185,6 +185,7 @@ class SlowMachines:
             if placement and news.seconds >= bar.height and (brokers.ticks - tick) * TICK < 5:
                 holders = [brokers.by_name[h.name] for h in placement.holders if brokers.alive(h)]
                 explained = any(holder.name in brokers.slow for holder in placement.holders)
+                explained |= self._busy.explains(news.shard, news.seconds)  # It may have queued.
                 if len(holders) == 2 and not explained:
                     self._begin(_Inquiry(holders, news))
         if self._inquiry is None and self._brokers.slow:
@@ -260,6 +261,9 @@ class SlowMachines:
         if any(inquiry.round < _ROUNDS[failed[broker]] for broker in inquiry.suspects):
             return self._begin(inquiry)
         self._inquiry = None
+        left = self._busy.take_untested(inquiry.cause.shard, self._brokers.slow)
+        if earlier := [*filter(None, map(live, left))]:  # The next late put will find them judged.
+            return self._begin(_Inquiry(earlier, None))
         for broker in inquiry.suspects:
             self._blame(broker, failed[broker], inquiry.cause)
         if not any(broker.holder.name in self._brokers.slow for broker in inquiry.suspects):
