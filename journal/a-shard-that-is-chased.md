@@ -18,10 +18,28 @@ holder fails within two minutes, the shard is the cause. It then stays, and `sta
 | Weigh the test by the broker's own processor time | Not built. It tells nothing about a link, and on a machine of one core the ranks take the time that the broker lacks |
 | Compare the puts' lateness before and after a move | Lateness is reported while a put still waits, in steps of 0.25 s, and only above a bar. For one steady fault it ranged from 0.1 to 0.6 s |
 
+## From three moves to one
+
+The first holder was tested again only after 15 s, and the chase went on until then. Now it is tested as soon as a second holder fails, before the copy
+moves again. If it is still slow, the copy moves at the next late put, as before. The first move cannot be spared, since it is the experiment.
+
+That alone left two moves. The shard was found busy by a put that was 0.1 s late, and its next report, of 0.35 s, counted as twice as late.
+
+| What counts as worse than usual | In ten simulated seeds |
+| --- | --- |
+| Twice the put that found it busy | A second move, in the first seed |
+| Twice the worst in the next 15 s | The speed tests themselves delayed one put by 1.6 s. A link 17 times slower was then not left, in one of nine seeds |
+| A third of the speed that the holder's test then showed | No link was left, in any. An overloaded holder's test seems not to end in time, so there is no speed to compare |
+| **Twice that put, but at least 1.2 s, and nothing in the first 15 s** | One move, and the slower link is left, in all |
+
+## A copy that comes back
+
+[On 300 machines](three-hundred-machines.md), a broker that had been silent for 0.6 s was given another shard's copy at once, to even out the load. That happened after most
+silences, and one broker fell silent again 31 s later. A holder that was no longer slow got its copy back within 20 ms. Now a broker gets no copy for the sake of balance until
+it has been well for a minute. Its own shard still comes home at once, and a failover may still choose it. A run of 16 brokers or fewer waits only after slowness.
+
 ## What it costs
 
-- A chase lasts until its first holder is tested again, which is after 15 s. So "no move that does not help" is missed by three moves or so.
-  Testing that holder at once would leave one. It was not built, since a machine that has just been left is still sending its backlog.
 - Two machines that are truly slow one after the other, the first only briefly, pass for a busy shard. The copy then stays on the second for five minutes.
 - A busy shard still leaves a holder that makes its puts twice as late. In the simulator, a link that fell to a fifth of the overloaded rate gave 0.99 s
   for 0.50, and was not left. One that fell to a seventeenth was.

@@ -60,9 +60,17 @@ The roofline is a tree: the sums are exact, so their order does not matter, and 
 But a tree's inner nodes hold state for each read, which a failover must rebuild, and their cursors must hold back every producer. That is a new part of the protocol, to be modelled first. It was not attempted.
 One cheaper step is known. A `budget` already gathers every piece's sums at one shard, and that shard could serve the totals to the readers. Then one broker has all partners, and the others one more.
 
+## Totals with no `strays`
+
+The search for strays looks under masked cells, so at first such an input had every shard as a partner, for good. That also kept every step until the search was over, which is what lets a
+refused input be given `"nearest"` with no edit. Those are now two rules. The search asks any producer that it needs, and a producer frees nothing while the search is awaited. The partners are the usual ones.
+Narrowing the partners when the search ends was rejected, since producers and consumers would hear of that at different times.
+
+Such an input's brokers are still sent every footprint, and with a map file each asks every producer once.
+
 ## What else reaches anywhere
 
-- An extensive field, unless its input has a `budget` or states `strays = "drop"`; and `strays = "nearest"`. Their search looks under masked cells.
+- `strays = "nearest"`.
 - A second-order map, and a map that states its source grid in another shape than the model, such as flat.
 - A fill, while saved puts have an earlier mask.
 - A mesh whose numbering is scattered has cells in every block. Its map then reaches all, though its partners may be few.

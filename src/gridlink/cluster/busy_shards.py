@@ -14,8 +14,10 @@ _FIRST_REST = 300.0
 """For so long a busy shard is left where it is. That doubles each time that it is found busy."""
 _WORSE = 2
 """A put that is so many times as late as a busy shard's usual ones is still looked into."""
-_LEARNING = 15.0
-"""Seconds. One put does not show what is usual, since it is reported while it still waits."""
+_LEAST_LATENESS = 0.6
+"""Under one steady overload, reports ranged from 0.1 s to this. A put is reported as it waits."""
+_SETTLING = 15.0
+"""Seconds in which a busy shard's puts show nothing, since the tests and its move delay them."""
 
 
 @dataclass
@@ -26,8 +28,8 @@ class _Chase:
     """Those of them that have not been tested early, since the shard left."""
     moved_at: float = -inf
     lateness: float = 0.0
-    """Of its usual puts: the most in the first seconds after it was last found busy."""
-    learns_until: float = -inf
+    """Of the put by which it was last found busy."""
+    settles_until: float = -inf
     rests_until: float = -inf
     rests: int = 0
 
@@ -43,9 +45,8 @@ class BusyShards:
     def explains(self, shard: str, lateness: float) -> bool:
         """Whether such a put is usual for a shard that is known to be busy."""
         chase = self._chases.get(shard, _Chase())
-        if self._now() < chase.learns_until:
-            chase.lateness = max(chase.lateness, lateness)
-        return self._now() < chase.rests_until and lateness < _WORSE * chase.lateness
+        now, usual = self._now(), max(chase.lateness, _LEAST_LATENESS)
+        return now < chase.settles_until or (now < chase.rests_until and lateness < _WORSE * usual)
 
     def take_untested(self, shard: str, slow: Container[str]) -> list[str]:
         """The holders that it has lately left, and whose recovery would spare it another move."""
@@ -62,7 +63,7 @@ class BusyShards:
         if any(name != holder and name not in slow for name in chase.left):
             chase.left.clear()
             chase.lateness, chase.rests_until = lateness, now + _FIRST_REST * 2**chase.rests
-            chase.rests, chase.learns_until = chase.rests + 1, now + _LEARNING
+            chase.rests, chase.settles_until = chase.rests + 1, now + _SETTLING
             return True
         return False
 
