@@ -5,6 +5,7 @@ from contextlib import suppress
 import numpy as np
 
 from gridlink.client import admin
+from gridlink.plan.disk_use import LOGGED_STEPS
 from tests.harness import wait_until
 from tests.support.mishaps import cut_power, stored
 from tests.support.stories import exchange, globe, model, pair, put, read, table
@@ -58,6 +59,20 @@ def test_a_small_kept_output_does_not_pin_a_large_released_one(story):
     assert len(stored(run, "b0")) < 25
     cut_power(run, [ocean, air, ice, land])
     read(run.up().link("land"), *range(0, 10 * steps, 10), input="ice")
+
+
+def test_a_live_plan_counts_a_jobs_logs_of_puts(story, monkeypatch):
+    large = globe(200, 100)
+
+    def planned():
+        run = story(pair())
+        ocean, air = (run.link(name, broker="b0", grid=large) for name in ("ocean", "air"))
+        exchange(ocean, air, 0, cells=np.asarray(large.index))
+        return admin.plan(run.folder).storage["b0"]
+
+    outside = planned()
+    monkeypatch.setenv("PBS_JOBID", "17.server")
+    assert planned() - outside >= LOGGED_STEPS * 8 * large.size
 
 
 def test_the_usual_synced_put_makes_no_file_and_changes_no_earlier_byte(story):
