@@ -91,17 +91,24 @@ def check_message(world, end, message):
             raise Breach("alarm", f"{end.process} reports damage, but no disk has any")
 
 
-def _steps_unreleased(world):
-    """Logs of puts have no releases. A rank that has lived on may put before those come again."""
-    return LOGGED_STEPS if "abort" in world.faults else 0
+def _steps_unreleased(world, state, component, rank):
+    """Logs of puts have no releases, so a shard that has applied them keeps more until those come.
+
+    A new life makes no new put before that. One that has outlived both its holders may.
+    """
+    stream = state.members[component][rank].streams.get(OUTPUT)
+    if not (stream and state.recovered and world.scenario.in_job):
+        return 0
+    recovered = world.recovered_puts.setdefault((state.generation, component, rank), stream.next)
+    return LOGGED_STEPS if stream.next <= recovered or "abort" in world.faults else 0
 
 
 def check_retention(world):
     """No holder keeps more reads than `gridlink plan` counts on, beside the one being put."""
-    unreleased = _steps_unreleased(world)
     for broker in world.brokers.values():
         for state in _states(broker):
-            for _, rank, member in state.everyone():
+            for component, rank, member in state.everyone():
+                unreleased = _steps_unreleased(world, state, component, rank)
                 for key, feed in member.streams[OUTPUT].feeds.items() if member.streams else ():
                     coupling = state.couplings[key]
                     own = world.referee.specs[coupling.producer].checkpoint_every
@@ -132,7 +139,8 @@ def check_plan(world):
                 fed = [c for c in replica.state.couplings.values() if c.producer == component]
                 spec, cuts = view.specs[component], most_cuts(view.spec)
                 planned = worst_storage(spec.outputs, sizes, fed, cuts, spec.checkpoint_every)
-                planned += _steps_unreleased(world) * sum(sizes.values())
+                more = (_steps_unreleased(world, replica.state, component, r) for r in members)
+                planned += max(more) * sum(sizes.values())
                 if (kept := sum({id(b): b.size for b in _steps(members)}.values())) > planned:
                     text = f"{broker} keeps {kept} bytes of {component}; the plan says {planned}"
                     raise Breach("unbounded", text)

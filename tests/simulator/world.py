@@ -49,7 +49,7 @@ class World:
         self.watchers = []
         """Each is told the rank, call and time of whatever a rank has just done."""
         self.faults = []
-        self.recovered_floors = {}
+        self.recovered_floors, self.recovered_puts = {}, {}
         self.rotted = self.spoiled = False
         self.rotten_writes = []
         """Those under way when their disks rotted. Their bytes may leave memory as they end."""
