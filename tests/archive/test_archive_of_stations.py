@@ -112,8 +112,11 @@ def test_other_levels_under_a_new_name_get_an_axis_of_their_own(start_run, tmp_p
     np.testing.assert_allclose([second.a[0, 1], third.c[0, 0]], right, rtol=1e-13)
 
 
-def test_check_knows_the_stations_in_an_archivers_command(start_run):
-    run = start_run(text("budget = true", 'command = "gridlink archive --grid s.nc"'), up=False)
+@pytest.mark.parametrize(
+    ("program", "words"), [("archive", "cannot have `budget`"), ("view", "the viewer draws maps")]
+)
+def test_check_knows_the_stations_in_a_command(start_run, program, words):
+    run = start_run(text("budget = true", f'command = "gridlink {program} --grid s.nc"'), up=False)
     write_stations(run.path / "s.nc")
     done = cli("check", run.file)
-    assert done.returncode == 1 and "cannot have `budget`" in done.stderr
+    assert done.returncode == 1 and words in done.stderr

@@ -42,18 +42,23 @@ def refuse_other_grids(run: RunSpec, folder: RunFolder, home: Path, remask: bool
 
 
 def refuse_unfit_stations(run: RunSpec, home: Path) -> None:
-    """What an archiver whose --grid has stations would refuse when it joins."""
+    """What an archiver or a viewer whose --grid has stations would refuse when it starts."""
     for each in couplings(run.components).values():
         spec = run.components[each.consumer]
-        if own_program(spec) == "archive" and each.input.grid != SCALARS:
+        if (program := own_program(spec)) in ("archive", "view") and each.input.grid != SCALARS:
             file = home / (spec.cwd or "") / _options(spec)[0]
             if file.is_file() and _has_stations(file):
+                if program == "view":
+                    raise ConfigError(
+                        f"the --grid of {each.consumer} has stations, but the viewer draws maps. "
+                        "Give it a size, as in --grid 720x360."
+                    )
                 refuse_on_points(each)
 
 
 @cache
 def _has_stations(file: Path) -> bool:
-    with suppress(ConfigError):  # The archiver says what is wrong, unless its run began on it.
+    with suppress(ConfigError):  # The program says what is wrong, unless its run began on it.
         return Grid.from_file(file).is_of_points
     return False
 
