@@ -11,7 +11,7 @@ from gridlink.broker.health import page_watch
 from gridlink.broker.node import Node
 from gridlink.broker.replication import backlog, bases, horizons_ahead, put_writes, state_transfer
 from gridlink.broker.state import blob
-from gridlink.broker.storage import horizon_log, put_log
+from gridlink.broker.storage import file_ring, horizon_log, put_writers
 from gridlink.broker.storage.shard_store import Unreadable
 from gridlink.client import direct
 from gridlink.client.getting import ahead
@@ -69,8 +69,9 @@ def thresholds(scenario):
             stack.enter_context(patch.object(direct, "SharedMemory", Mock(create=Memory)))
             stack.enter_context(patch.object(membership, "FEW", 2))
             stack.enter_context(patch.object(put_writes, "STEPS_A_BASE", 3))
-            stack.enter_context(patch.multiple(put_log, STEPS_A_FILE=1, MOST_FULL_FILES=3))
-            stack.enter_context(patch.multiple(put_log, _LEAST_KEPT_FILE=1, _LEAST_KEPT_PIECE=0))
+            stack.enter_context(patch.multiple(file_ring, STEPS_A_FILE=1, MOST_FULL_FILES=3))
+            stack.enter_context(patch.multiple(file_ring, _LEAST_KEPT_FILE=1, _LEAST_KEPT_PIECE=0))
+            stack.enter_context(patch.object(put_writers, "RANKS_A_WRITER", 1))
             stack.enter_context(patch.multiple(bases, STEPS_A_SYNC=2))
         yield
 

@@ -203,14 +203,9 @@ class _PutFiles(_Beside):
         """By descriptor."""
         self.reused, self.linked = 0, {}
 
-    def open(self, shard, number, spent):
+    def create(self, shard, number):
         self._may_fail()
-        if spent is not None and (shard, spent) not in self.content:
-            raise FileNotFoundError(errno.ENOENT, "No such file")
-        assert (shard, spent) not in self.linked, "one of the shard's own files is written over"
-        old = self.content.pop((shard, spent), None)
-        self.content[shard, number], self._synced[shard, number] = old or b"", old
-        self.reused += spent is not None
+        self.content[shard, number], self._synced[shard, number] = b"", None
         self._names.append((shard, number))
         return SimpleNamespace(descriptor=len(self._names) - 1, path=b"")
 
@@ -227,10 +222,12 @@ class _PutFiles(_Beside):
         self._may_fail()
         if len(record) > self.free():
             raise OSError(errno.ENOSPC, "No space left on device")
-        assert self._names[descriptor] not in self.linked, "one of the shard's own files grows"
+        assert self._names[descriptor] not in self.linked, "one of the shard's own files is written"
         if self.tearing:
             record = record[: self._random.randint(0, len(record))]
         if (old := self.content.get(name := self._names[descriptor])) is not None:
+            if old and not at:  # The kernel has written its last use back.
+                self._synced[name], self.reused = old, self.reused + 1
             self.content[name] = old[:at].ljust(at, b"\0") + record + old[at + len(record) :]
 
 

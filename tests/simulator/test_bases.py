@@ -1,5 +1,6 @@
 """In a job, old files of puts are written over with no sync, and a crash still takes nothing."""
 
+from itertools import product
 from unittest.mock import Mock
 
 import numpy as np
@@ -10,8 +11,8 @@ from gridlink.broker.replication.bases import Bases, newest_whole
 from gridlink.broker.replication.state_transfer import Donor
 from gridlink.broker.state.blob import Blob, MemoryBudget
 from gridlink.broker.state.shard_state import ShardState, freeze
-from gridlink.broker.storage import put_log, shard_store
-from gridlink.broker.storage.put_log import FileRing
+from gridlink.broker.storage import file_ring, put_log, put_writers, shard_store
+from gridlink.broker.storage.file_ring import FileRing
 from gridlink.config.spec import RunSpec
 from tests.simulator import faults, media
 from tests.simulator.clock import Breach, sleep
@@ -102,8 +103,8 @@ def test_a_crashed_machine_may_have_only_its_latest_files(crashed, count):
 def test_steps_that_are_kept_for_a_checkpoint_reach_the_disks(monkeypatch, crashed, files):
     """A large file of puts becomes the kept copy, so its pieces are not written again."""
     if files != "small":
-        monkeypatch.setattr(put_log, "_LEAST_KEPT_FILE", 1)
-        monkeypatch.setattr(put_log, "_LEAST_KEPT_PIECE", 0)
+        monkeypatch.setattr(file_ring, "_LEAST_KEPT_FILE", 1)
+        monkeypatch.setattr(file_ring, "_LEAST_KEPT_PIECE", 0)
         monkeypatch.setattr(shard_store, "files_to_empty", lambda *_: set())  # It is all padding.
     if files.endswith("no links"):
         monkeypatch.setattr(media._PutFiles, "link", Mock(side_effect=PermissionError))
@@ -132,14 +133,14 @@ def test_steps_that_are_kept_for_a_checkpoint_reach_the_disks(monkeypatch, crash
     "mutation",
     [
         (Donor, "_take_in_base", lambda *_: None),
-        (Bases, "_add", lambda _, part, data, then: then()),
-        (FileRing, "oldest_with", lambda ring, _: ring._number),
+        (Bases, "_add", lambda *_: None),
+        (FileRing, "oldest_with", lambda ring, _: ring.turn),
     ],
     ids=["bases are ignored", "none is written", "their pieces are written over"],
 )
 def test_each_rule_is_needed(monkeypatch, mutation):
     monkeypatch.setattr(*mutation)
-    monkeypatch.setattr(put_log, "_SPARE_FILES", 0)  # So a spent file is gone at once.
+    monkeypatch.setattr(file_ring, "_SPARE_FILES", 0)  # So a spent file is gone at once.
     with pytest.raises(Breach):
         for steps in range(20, 2 * WINDOW, 6):
             crash_and_read_means("near", steps)
@@ -153,3 +154,31 @@ def test_a_base_that_lacks_a_piece_is_passed_over():
     found = [base(1), whole := base(2, b"a"), base(3, b"a", b"b")]
     assert newest_whole(found, {b"a"}) == whole
     assert newest_whole(found[1:], {b"b"}) is None
+
+
+@pytest.mark.parametrize("crashed", HOLDERS)
+def test_a_base_names_the_pieces_of_all_a_shards_writers(monkeypatch, crashed):
+    monkeypatch.setattr(put_writers, "RANKS_A_WRITER", 1)
+    ocean, steps = [("ocean", rank) for rank in range(3)], WINDOW - 3
+    air = component(1, "ocean", False, every=WINDOW, reduce="mean")
+    run = RunSpec(components={"ocean": component(3), "air": air})
+    homes = dict.fromkeys(ocean, HOME) | {AIR: "b1"}
+
+    def put(world, times):
+        for time, key in product(times, ocean):
+            result(world.ranks[key].put(time, varying=True))
+            sleep(0.03)
+
+    def script(world):
+        for key in homes:
+            joined(world, key)
+        put(world, range(steps))
+        holder = HOLDERS[crashed](world)
+        assert len(world.brokers[holder].node.replicas[HOME].writes.writers.rings) == 3
+        assert world.disks[holder].puts.reused and max(synced_steps(world)) <= 1
+        assert first_unsaved_after_a_crash(world, holder) == steps
+        expect(lambda: all(world.ranks[key].link for key in ocean))
+        put(world, range(steps, WINDOW + 1))
+        np.testing.assert_allclose(read(world, WINDOW), 1 + (WINDOW + 1) / 2)
+
+    World(Scenario(run, homes, brokers=5, traces=True, in_job=True), 0, model=Puppet).play(script)

@@ -3,7 +3,8 @@
 import pytest
 
 from gridlink.broker.replication.put_writes import STEPS_A_BASE, PutWrites
-from gridlink.broker.storage.put_log import FileRing, PutLog
+from gridlink.broker.storage.file_ring import FileRing
+from gridlink.broker.storage.put_log import PutLog
 from gridlink.client.net.session import Session
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
@@ -109,7 +110,7 @@ def test_puts_wait_for_the_disks_once_those_are_far_behind():
                 assert replica.store.load().members["ocean"][0].streams[OUTPUT].next == 80
                 assert len(world.disks[name(world)].puts.files()[HOME]) <= 12
         put_steps(ocean, 80 + 3 * STEPS_A_BASE, 80)
-        assert not world.brokers[far_holder(world)].node.replicas[HOME].writes.files.is_full
+        assert not world.brokers[far_holder(world)].node.replicas[HOME].writes.writers.is_full
 
     play(story)
 

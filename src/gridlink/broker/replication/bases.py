@@ -13,14 +13,16 @@ reader with checkpoints, each file that ends is synced and becomes one of the sh
 
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
+from itertools import cycle
 
 from gridlink.broker.epoch import ShardEpoch
 from gridlink.broker.state.blob import Blob, MemoryBudget
 from gridlink.broker.state.shard_state import ShardState, freeze, thaw
-from gridlink.broker.storage.put_log import Base, FileRing, Part
+from gridlink.broker.storage.file_ring import FileRing
+from gridlink.broker.storage.put_log import Author, Base, Origin, Part, PutLog
+from gridlink.broker.storage.put_writers import PutWriters
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body, Buffer
-from gridlink.wire.lines import Writer
 
 MOST_KEPT_STEPS = 16
 """Of one feed, besides those on disk."""
@@ -32,9 +34,10 @@ _MOST_BLOBS = 4096
 class Bases:
     """One holder's, in one epoch."""
 
-    def __init__(self, epoch: ShardEpoch, writer: Writer, files: FileRing, author: bytes) -> None:
-        self._epoch, self._writer, self._files, self._author = epoch, writer, files, author
-        files.keeper = lambda: self._keep if self._keeps_all() else None
+    def __init__(self, epoch: ShardEpoch, puts: PutLog, origin: Origin) -> None:
+        self._epoch, self._link = epoch, partial(puts.link, origin)
+        self._author = Author(origin, "", 0).encode()
+        self.writers = PutWriters(puts, epoch.number, self._keeper)
         self.unlogged = 0
         """How many synced puts this disk has yet to write. A retry of one must wait for that."""
         self._is_busy = False
@@ -43,26 +46,35 @@ class Bases:
         """The state has just been given this entry."""
         if self._is_busy:
             return
-        state = self._epoch.state
-        if self.unlogged or self._has_failed():
+        state, rings = self._epoch.state, [*self.writers.rings]
+        if self.unlogged or self.writers.error:
             return self._sync(request)
         if self._keeps_all() or _keeps_many(state):
-            return self._sync(request) if self._files.has_more_than(STEPS_A_SYNC) else None
+            is_due = any(ring.has_more_than(STEPS_A_SYNC) for ring in rings)
+            return self._sync(request) if is_due else None
         frozen, blobs = freeze(state)
         needed = {blob.digest: blob.data for blob in blobs if not self._epoch.store.has(blob)}
         pieces = {digest: data for digest, data in needed.items() if data is not None}
         if len(pieces) < len(needed):
             return self._sync(request)
-        for digest in self._files.renew(pieces):
-            self._add(Part(digest), pieces[digest], lambda: None)
-        body, oldest = Body.of(frozen), self._files.oldest_with(pieces)
+        recent, old = zip(*(ring.find(pieces) for ring in rings), strict=True)
+        named = set[bytes]().union(*recent).difference(*old)
+        oldest = {ring: ring.oldest_with(named) for ring in rings}
+        lacking = (digest for digest in pieces if digest not in named)
+        for digest, ring in zip(lacking, cycle(rings)):
+            ring.note_blob(digest)
+            self._add(ring, Part(digest), pieces[digest])
+        self._add(rings[0], Part((body := Body.of(frozen)).digest, state.number), body.data)
 
         def written() -> None:
             if not self._epoch.sealed:
-                self._sync(request) if self._has_failed() else self._free(request, oldest)
+                self._sync(request) if self.writers.error else self._free(request, oldest)
 
         self._is_busy = True
-        self._add(Part(body.digest, state.number), body.data, written)
+        self.writers.after_all(written)
+
+    def _keeper(self) -> Callable[[int], None] | None:
+        return self._keep if self._keeps_all() else None
 
     def _keeps_all(self) -> bool:
         state, specs = self._epoch.state, self._epoch.view.spec.components
@@ -77,28 +89,26 @@ class Bases:
 
     def _keep(self, number: int) -> None:
         if not self._epoch.sealed:
-            self._epoch.store.adopt(self._epoch.state, partial(self._files.link, number))
+            self._epoch.store.adopt(self._epoch.state, partial(self._link, number))
 
-    def _has_failed(self) -> bool:
-        return bool(self._writer.progress()[2])
-
-    def _add(self, part: Part, data: Buffer, then: Callable[[], None]) -> None:
-        self._writer.write(self._author, part.encode(), data, then)
+    def _add(self, ring: FileRing, part: Part, data: Buffer) -> None:
+        ring.writer.write(self._author, part.encode(), data, lambda: None)
 
     def _sync(self, request: m.WriteBase) -> None:
-        self._is_busy, free = True, partial(self._free, request, self._files.oldest_with(()))
+        oldest = {ring: ring.turn for ring in self.writers.rings}
 
         def synced() -> None:
-            if not self._epoch.sealed:  # The writer may still have records for those files.
-                self._writer.after_earlier(free)
+            if not self._epoch.sealed:  # A writer may still have records for those files.
+                self.writers.after_all(partial(self._free, request, oldest))
 
+        self._is_busy = True
         self._epoch.store.append(self._epoch.state, synced)
 
-    def _free(self, request: m.WriteBase, oldest: int) -> None:
+    def _free(self, request: m.WriteBase, oldest: dict[FileRing, int]) -> None:
         self._is_busy = False
-        if not self._epoch.sealed:
-            before = {(name, rank, output): time for name, rank, output, time in request.before}
-            self._files.free(before, oldest)
+        before = {(name, rank, output): time for name, rank, output, time in request.before}
+        for ring, turn in oldest.items():
+            ring.free(before, turn)
 
 
 def _keeps_many(state: ShardState) -> bool:

@@ -17,6 +17,7 @@ import os
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from math import inf
 
 from msgspec import msgpack
 
@@ -24,7 +25,8 @@ from gridlink.broker.epoch import Handlers, ShardEpoch
 from gridlink.broker.replication.bases import Bases
 from gridlink.broker.replication.stall_notice import StallNotice
 from gridlink.broker.sessions import RankSession
-from gridlink.broker.storage.put_log import Author, FileRing, Origin, PutLog, Tally
+from gridlink.broker.storage.file_ring import FileRing, Tally
+from gridlink.broker.storage.put_log import Author, Origin, PutLog
 from gridlink.wire import messages as m
 from gridlink.wire.body import Buffer
 from gridlink.wire.env import Peer
@@ -46,42 +48,53 @@ class PutWrites:
     """Either holder's writes in one epoch. They follow on from the epoch's first snapshot."""
 
     def __init__(self, epoch: ShardEpoch, puts: PutLog) -> None:
-        self._epoch, self._writer = epoch, epoch.env.writer()
-        self._origin = origin_of(epoch.placement, len(epoch.state.rewinds))
-        self.files = FileRing(puts, self._writer, self._origin)
-        self.began: float | None = None
-        """When the write that is under way was first seen."""
+        self._epoch, self._origin = epoch, origin_of(epoch.placement, len(epoch.state.rewinds))
+        self.bases = Bases(epoch, puts, self._origin)
+        self.writers = self.bases.writers
+        self._under_way: dict[FileRing, tuple[int, float]] = {}
+        """For each writer, how many jobs it has finished, and since when it has stood still."""
         self.stall = StallNotice(epoch, lambda: self.began is not None)
-        self._finished, self._has_told = 0, False
-        self.bases = Bases(epoch, self._writer, self.files, self._author("", 0))
+        self._has_told = False
         if not (disk := epoch.store.disk_state) or disk.log_index[0] < epoch.number:
-            self._writer.fail(errno.EIO)  # A source may begin an epoch though it cannot write that.
+            self.writers.fail(errno.EIO)  # A source may begin an epoch though it cannot write that.
 
     @property
     def has_failed(self) -> bool:
-        return bool(self._writer.progress()[2])
+        return bool(self.writers.error)
+
+    @property
+    def began(self) -> float | None:
+        """When the oldest write that seems to stand still was first seen to."""
+        return min((seen for _, seen in self._under_way.values() if seen < inf), default=None)
 
     def tick(self) -> None:
-        finished, is_busy, error = self._writer.progress()
-        if finished != self._finished or not is_busy:
-            self._finished, self.began = finished, None
+        was_stalled, before, self._under_way = self.began, self._under_way, {}
+        for ring in self.writers.rings:
+            finished, is_busy, _ = ring.writer.progress()
+            last, seen = before.get(ring, (-1, inf))
+            stands = is_busy and finished == last
+            self._under_way[ring] = finished, min(seen, self._epoch.env.now()) if stands else inf
+            ring.tick()
+        if self.began is None:
             self.stall.end()
-        elif self.began is None:
-            self.began = self._epoch.env.now()
+        elif was_stalled is None:
             self.stall.watch()
-        if not error:
-            self.files.tick()
-        elif not self._has_told:
+        if (error := self.writers.error) and not self._has_told:
+            self.writers.fail(error)
             self._has_told, cause = True, os.strerror(error)
             log.error("cannot write %s's puts, and will sync them: %s", self._epoch.shard, cause)
 
     def seal(self) -> None:
-        self._writer.close()
-        self.files.keeper = lambda: None  # A slow `open` must not keep the epoch's pieces alive.
+        self.writers.close()
 
     def serve(self, line: Line, session: RankSession, segment: SharedMemory | None = None) -> None:
-        """The line's granted puts are written before they are answered. `files` must be told."""
-        line.write_with(self._writer, self._author(session.component, session.rank), segment)
+        """The line's granted puts are written before they are answered. Each must be noted."""
+        name, rank = session.component, session.rank
+        line.write_with(self.writers.ring_of(name, rank).writer, self._author(name, rank), segment)
+
+    def note(self, component: str, rank: int, put: m.Put | m.WritePut) -> None:
+        """The rank's writer has been given this put."""
+        self.writers.ring_of(component, rank).note((component, rank, put.output), put)
 
     def answer_once_written(
         self, peer: Peer, session: RankSession, put: m.Put | m.WritePut, piece: Buffer
@@ -108,15 +121,16 @@ class PutWrites:
         if entry.sync:
             self.bases.unlogged += 1
             epoch.store.append(epoch.state, synced)
-        if piece is None or entry.sync:
-            return self._writer.after_earlier(written)
-        self._add(entry.component, entry.rank, put, piece, written)
+        if piece is not None and not entry.sync:
+            self._add(entry.component, entry.rank, put, piece, lambda: None)
+        self.writers.after_all(written)
 
     def _add(
         self, name: str, rank: int, put: m.Put | m.WritePut, piece: Buffer, then: Callable[[], None]
     ) -> None:
-        self.files.note(name, rank, put)
-        self._writer.write(self._author(name, rank), msgpack.encode(put), piece, then)
+        self.note(name, rank, put)
+        writer = self.writers.ring_of(name, rank).writer
+        writer.write(self._author(name, rank), msgpack.encode(put), piece, then)
 
     def _author(self, component: str, rank: int) -> bytes:
         return Author(self._origin, component, rank).encode()
@@ -190,7 +204,7 @@ class NearWrites:
             line.grant(Grant(put, m.Stored(0)))
 
     def _taken(self, session: RankSession, put: m.WritePut, _: None) -> None:
-        self.writes.files.note(session.component, session.rank, put)
+        self.writes.note(session.component, session.rank, put)
         self._count(session.component, session.rank, put)
 
     def _count(self, component: str, rank: int, put: m.Put | m.WritePut) -> None:

@@ -131,14 +131,10 @@ class _Beside(FolderDisk):
 
 
 class _PutFiles(_Beside):
-    def open(self, shard: str, number: int, spent: int | None) -> NamedFile:
+    def create(self, shard: str, number: int) -> NamedFile:
         self._own.require_own()
-        path, flags = self._file(shard, number), os.O_CREAT | os.O_EXCL
         with self._watched():
-            if spent is not None:
-                self._file(shard, spent).rename(path)
-                flags = 0
-            file = NamedFile(path, os.O_WRONLY | flags)
+            file = NamedFile(self._file(shard, number), os.O_WRONLY | os.O_CREAT | os.O_EXCL)
         self._own.require_no_heir()
         return file
 
