@@ -13,7 +13,7 @@ They are rules 34 and 35 of the protocol, and `protocol/put_logs.m` is their mod
 1. **Far writes a put before it answers.** Its line thread hands the body to a writer thread, which sends `Stored`. (`far_answers_first`)
 2. **The rank then has near write it, and only then commits.** It sends `WritePut` on a second local connection. A line thread at near hands the slot to the same kind of writer.
    So no record is unjudged, and no reader sees a put that only one machine has written. The native put does all this in C. (`near_spared`)
-3. **Each holder has one writer and one series of files for a shard.** A file is spent once a later state covers its puts, and is then renamed and written over. (`freed_when_asked`, `freed_by_own_sync`)
+3. **Each holder has a writer and a ring of files for each 32 ranks of a shard.** A file is spent once [a later state](bases.md) covers its puts, and is then written over. (`freed_when_asked`, `freed_by_own_sync`)
 4. **With too many files unspent, puts are synced** until the disks have caught up. That bounds the files.
 5. **A failed write closes the put's connection.** Puts then go by the log, and that holder syncs them. They must go by the log, since only an entry
    makes that disk the newest. (`failure_ignored`, `failure_off_the_log`) A write that stalls is told to the ranks, and to the disk watch.
