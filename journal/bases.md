@@ -58,14 +58,20 @@ Only records that match their digests count. A file under 1 MiB, or of pieces un
 
 ## What each change gained
 
-FIGURES
+| Change | Alone |
+| --- | --- |
+| Bases in place of the sync | The step went from 174 ms to 65, 68 and 89. The last was the first run on a fresh machine, and took new pages from its host. Outside a job it was 53 and 60 |
+| Files of two steps, and the limit of 11 on a piece's age | At `--scale eighth`, the logs went from 2,330 MiB to 1,300 |
+| A spent file is written over under its old name | A rename, with its checks of the folder, took 0.75 ms of a broker's processor time. That was 30 ms for each step of the whole job |
+| A writer for each 32 ranks | With 128 ranks to a broker, one writer copied 55 MB in each step |
 
 ## The roofline
 
 A step puts 184 MiB, and the holders write 2.37 times that. On one thread, with a cold cache, ext4 takes 67 µs to write over a piece of 432 kB and 7 µs for one of 20 kB.
 `memcpy` takes 28 and 1.6, and new pages 160 and 19. So the writes need 70 ms of processor time, or 2.2 ms on 32 cores.
 
-ROOFLINE
+With all 32 cores at work they take about 300 ms, of which the ranks lose 110. The copies are probably bound by the memory then, but no counter was read.
+A profile of `--scale eighth` puts a seventh of the brokers' added time in the copy, a sixth in wakes, and a sixteenth in ext4's walk over its buffers. A quarter was in Python, before the renames went.
 
 | Tried | Result |
 | --- | --- |
@@ -88,5 +94,5 @@ ROOFLINE
 | --- | --- |
 | The model | It holds for two steps, two entries and one crash, in 2.2 million states. All eight variants are caught. It leaves out failed writes, moves, several writers and linked files |
 | `tests/simulator/test_bases.py` | Means outlive either holder's crash with nothing synced, also with constant fields, with some of the crashed machine's files, and with three writers. Linked files, and links that fail. Three mutations are noticed |
-| Random seeds | SEEDS |
+| Random seeds | About 1,200 in a job, of all kinds. They found the leak above, and a like one in the horizons |
 | Real processes | A killed job loses either holder's files of puts, and its reader reads all 40 steps again from linked files |
