@@ -10,7 +10,9 @@ from argparse import Namespace
 from collections import Counter
 
 from benchmarks import scale_coordinator
+from gridlink.cluster.diagnosis import status
 from gridlink.cluster.policy import table
+from gridlink.util import sign_of_life
 
 
 def started(machines, ranks):
@@ -46,3 +48,16 @@ def test_it_does_not_answer_them_all_in_one_turn(monkeypatch):
     monkeypatch.setattr(table, "decide", counted)
     end(world, brokers)
     assert turns.total() >= 300 and max(turns.values()) <= 64
+
+
+def test_a_survey_of_many_ranks_gives_signs_of_life_as_it_goes(monkeypatch):
+    (world, brokers), unsigned, describe = started(8, ranks=1500), [0], status._rank
+
+    def counted(*arguments):
+        unsigned[-1] += 1
+        return describe(*arguments)
+
+    monkeypatch.setattr(status, "_rank", counted)
+    monkeypatch.setattr(sign_of_life.this_thread, "give", lambda: unsigned.append(0))
+    end(world, brokers)
+    assert sum(unsigned) >= 12_000 and max(unsigned) <= sign_of_life.EVERY

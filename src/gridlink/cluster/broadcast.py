@@ -21,6 +21,7 @@ from gridlink.cluster.membership import Broker, Membership
 from gridlink.cluster.metadata import PUBLIC, ClusterMetadata, pack, public
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.plan.neighbours import Neighbours
+from gridlink.util import sign_of_life
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Timer
@@ -32,6 +33,8 @@ _PROMPT_ROUNDS = 3
 """Moves are announced with no rest, until that has cost so many messages for each broker."""
 MUCH = 0.25
 """A broker that follows more than this share of the shards gets all records."""
+_SIGN_EVERY = 256
+"""Brokers. Working out their neighbours takes about a twentieth of a second."""
 
 
 @dataclass(eq=False)
@@ -212,6 +215,8 @@ class Broadcaster:
             if body or subscriber.due or (even_without_news and not subscriber.everything):
                 self._tell(subscriber, body)
                 told += 1
+                if not told % _SIGN_EVERY:
+                    sign_of_life.this_thread.give()
         self._for_all, self._pending = {}, {}
         self._rested_at = max(self._rested_at, self._env.now()) + told * REST_A_BROKER
 

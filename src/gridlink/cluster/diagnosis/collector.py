@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable
+from operator import attrgetter
 
 from gridlink.cluster import membership
 from gridlink.cluster.diagnosis.headway import HeadwayLog
@@ -12,6 +13,7 @@ from gridlink.cluster.diagnosis.wait_graph import GRAVITY, Memory, WaitForGraph
 from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.util.sign_of_life import long_walk, with_signs
 from gridlink.wire import messages as m
 from gridlink.wire.records import Placement
 from gridlink.wire.report import Pace, RankReport, merge_wait_edges, restore_repeated_shards
@@ -163,6 +165,7 @@ class WaitCollector:
         for broker in live:
             broker.peer.send(m.CollectWaits(self._round))
 
+    @long_walk()
     def _conclude(self) -> None:
         """If a live broker has not answered, its silence must not convict its ranks."""
         partial = self._awaited()
@@ -211,7 +214,7 @@ class WaitCollector:
         texts: dict[Root, str],
         answers: dict[Broker, m.WaitReport],
     ) -> None:
-        root_of = {waiter: root for root in roots for waiter in root.waiters}
+        root_of = {waiter: root for root in with_signs(roots) for waiter in root.waiters}
         gone = (root for root in roots if root.due and root.kind != "deadlock")
         guests = {root.component for root in gone if self._view.is_guest(root.component)}
         for each in roots:
@@ -222,7 +225,8 @@ class WaitCollector:
         speakers = dict(sorted((waiter.key for waiter in root_of), reverse=True))
         for broker, answer in answers.items():
             diagnoses: dict[object, m.Diagnosis] = {}
-            for report, wait in ((each, wait) for each in answer.ranks for wait in each.waits):
+            waits = ((each, wait) for each in answer.ranks for wait in each.waits)
+            for report, wait in with_signs(waits):
                 key = component, rank = report.component, report.rank
                 root = root_of.get(Waiter(key, "" if wait is report.wait else wait.name))
                 if root and wait.seconds >= 0.2:
@@ -245,7 +249,7 @@ def _worth_logging(root: Root, waited: float) -> bool:
 def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
     """One report for each rank, from those of its holders."""
     merged: dict[Rank, RankReport] = {}
-    for report in sorted(reports, key=lambda r: (r.life, r.registered), reverse=True):
+    for report in with_signs(sorted(reports, key=attrgetter("life", "registered"), reverse=True)):
         first = merged.setdefault((report.component, report.rank), report)
         if first is report or first.life != report.life:
             continue
@@ -274,10 +278,14 @@ def _seconds(timing: Timing | None) -> float:
     return timing.computing + timing.waiting + timing.inside if timing else -1
 
 
+def _gravity(root: Root) -> tuple[int, float, int]:
+    return GRAVITY.index(root.kind), -root.idle, root.time
+
+
 def _grouped(roots: list[Root]) -> list[list[Root]]:
     """The roots of one kind in one component make one cause. The gravest come first."""
     groups: dict[tuple[str, str], list[Root]] = {}
-    for root in sorted(roots, key=lambda root: (GRAVITY.index(root.kind), -root.idle, root.time)):
+    for root in with_signs(sorted(roots, key=_gravity)):
         groups.setdefault((root.kind, root.component), []).append(root)
     return list(groups.values())
 
@@ -293,7 +301,7 @@ def _texts(groups: list[list[Root]]) -> dict[Root, str]:
 
 
 def _cause(first: Root, group: list[Root]) -> Cause:
-    ranks = {waiter.key: None for root in group for waiter in root.waiters}
+    ranks = {waiter.key: None for root in with_signs(group) for waiter in root.waiters}
     waiters = Counter(component for component, _ in ranks)
     *some, last = sorted(waiters)
     who = f"{', '.join(some)} and {last} wait" if some else f"{last} waits"

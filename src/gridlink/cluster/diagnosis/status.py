@@ -9,6 +9,7 @@ from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.cluster.resuming import resumed
 from gridlink.config.coupling import Coupling
 from gridlink.config.times.periods import count_due
+from gridlink.util.sign_of_life import with_signs
 from gridlink.wire.report import SUSPENDED, Health, ProgressSummary, RankReport
 from gridlink.wire.status import (
     BrokerStatus,
@@ -51,13 +52,14 @@ def overview(
         known = registry.ranks(name)
         by_component[name] = ranks = [
             _rank(name, rank, holders.get(known.shards[rank]), known.lives[rank], report)
-            for rank, report in enumerate(reports)
+            for rank, report in with_signs(enumerate(reports))
         ]
-        for each in ranks:
+        for each in with_signs(ranks):
             each.replaced = registry.is_replaced(name, each.rank, each.life)
         status.ranks += ranks
         inputs = [] if spec.outputs else [c for c in view.couplings.values() if c.consumer == name]
-        times = [_time(report, inputs) for report in reports if report and report.time is not None]
+        firsts = [(each, each.first) for each in inputs]
+        times = [_time(r, firsts) for r in with_signs(reports) if r and r.time is not None]
         status.components.append(
             ComponentStatus(
                 name=name,
@@ -130,10 +132,16 @@ def _broker(brokers: Membership, name: str, coordinator: bool) -> BrokerStatus:
     )
 
 
-def _time(report: RankReport, inputs: list[Coupling]) -> int:
-    """Gets that take the short way move only a cursor, so a rank that never puts goes by those."""
-    unread = ((report.inputs.get(each.name, each.first), each) for each in inputs)
-    return max([report.time or 0, *(t - each.input.every for t, each in unread if t > each.first)])
+def _time(report: RankReport, inputs: list[tuple[Coupling, int]]) -> int:
+    """Gets that take the short way move only a cursor, so a rank that never puts goes by those.
+
+    Each input comes with its first read.
+    """
+    time = report.time or 0
+    for each, first in inputs:
+        if (unread := report.inputs.get(each.name, first)) > first:
+            time = max(time, unread - each.input.every)
+    return time
 
 
 def _rank(
@@ -187,7 +195,8 @@ def _input(coupling: Coupling, ranks: dict[str, list[RankStatus]]) -> InputStatu
     busy = [rank for rank in producers if rank.state != "closed" or rank.time is not None]
     unsaved = min(rank.outputs.get(spec.output, 0) for rank in busy or producers)
     readers = [rank for rank in ranks[coupling.consumer] if rank.state != "closed"]
-    unread = min((rank.inputs.get(coupling.name, coupling.first) for rank in readers), default=None)
+    first = coupling.first
+    unread = min((r.inputs.get(coupling.name, first) for r in with_signs(readers)), default=None)
     behind = 0 if unread is None else count_due(spec.every, unread, unsaved + spec.lag)
     return InputStatus(
         consumer=coupling.consumer,

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from gridlink.cluster.diagnosis.root_cause import Rank
 from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.util.sign_of_life import with_signs
 from gridlink.wire.report import RankReport
 from gridlink.wire.status import Timing
 
@@ -58,7 +59,7 @@ class Stragglers:
     def note(self, reports: Mapping[Rank, RankReport]) -> None:
         window, earlier = self.window, self._watches
         self._watches, self.found = {}, {}
-        for key, report in reports.items():
+        for key, report in with_signs(reports.items()):
             if not (timing := report.timing) or report.closed or report.away != 0:
                 continue
             watch = earlier.get(key)

@@ -16,6 +16,7 @@ from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root, RootCaus
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.coupling import Coupling
+from gridlink.util.sign_of_life import with_signs
 from gridlink.wire.messages import ANY
 from gridlink.wire.report import Wait, WaitEdge
 from gridlink.wire.status import CauseKind
@@ -44,12 +45,12 @@ class WaitForGraph:
         self._judge = RootCauseClassifier(view, registry, findings)
         self._waits = {
             Waiter(key, "" if wait is report.wait else wait.name): wait
-            for key, report in self._ranks.items()
+            for key, report in with_signs(self._ranks.items())
             for wait in report.waits
         }
         self._blocked = {key for key, report in self._ranks.items() if report.wait}
         """A rank between polls is free to go on, so no chain leads through it."""
-        self._needs: Edges = {waiter: [] for waiter in self._waits}
+        self._needs: Edges = {waiter: [] for waiter in with_signs(self._waits)}
         self._roots: dict[object, Root] = {}
         self._readers: dict[object, Callable[[], Root]] = {}
         """For each group of held puts: a consumer that holds them, as the end of their chain."""
@@ -64,7 +65,7 @@ class WaitForGraph:
         for edge in sorted(findings.wait_edges, key=lambda h: h.coupling):  # for a steady text
             if coupling := view.couplings.get(edge.coupling):
                 self._link(coupling, edge)
-        for waiter, wait in self._waits.items():
+        for waiter, wait in with_signs(self._waits.items()):
             self._link_shards(waiter, wait)
 
     def roots(self) -> list[Root]:
@@ -89,7 +90,8 @@ class WaitForGraph:
             return root
 
         found = [claim(root, cycle) for root, cycle in self._cycles.find(self._needs, claimed)]
-        found += [claim(root, [root]) for root in sorted(self._roots.values(), key=_urgency)]
+        ends = sorted(self._roots.values(), key=_urgency)
+        found += [claim(root, [root]) for root in with_signs(ends)]
         found += [claim(self._readers[puts](), [puts]) for puts in held]
         return [root for root in dict.fromkeys(found) if root.waiters]
 
@@ -102,7 +104,7 @@ class WaitForGraph:
         call = edge.call, coupling.input.output if puts else coupling.name, edge.time
         waiters = [
             waiter
-            for rank in edge.waiters
+            for rank in with_signs(edge.waiters)
             for poll in ("", call[1])
             if (wait := self._waits.get(waiter := Waiter((component, rank), poll)))
             and (wait.call, wait.name, wait.time) == call
@@ -119,7 +121,7 @@ class WaitForGraph:
             Waiter(key)
             if key in self._blocked and not (puts and coupling.name in self._ranks[key].unplanned)
             else self._root(key, coupling, puts, time, seconds)
-            for key in blockers
+            for key in with_signs(blockers)
         ]
         if not puts:
             needs += self._awaited_for_vouching(coupling, edge.blockers, time, seconds)
