@@ -4,6 +4,7 @@ That code writes and reads frames, whereas a simulated connection carries whole 
 """
 
 from io import BytesIO
+from select import EPOLLIN, EPOLLOUT
 
 import numpy as np
 
@@ -73,7 +74,7 @@ class NativeSystem:
         """As `poll`. True if some of the wires are ready, and none of the others."""
         port, channels = self._port, [wire.channel for wire in wires]
         until = port.now() + seconds
-        while not any(channel.end.inbox for channel in others):
+        while not any(channel.end.inbox for channel in others if channel not in channels):
             if any(c.writable if writing else c.begun or c.end.inbox for c in channels):
                 return True
             if (left := until - port.now()) <= 1e-9:
@@ -83,7 +84,18 @@ class NativeSystem:
 
     def has_no_news(self, far, others):
         """As `poll`, with no wait."""
-        return not (far.channel.begun or any(c.end.inbox for c in (far.channel, *others)))
+        is_far_silent = not (far and (far.channel.begun or far.channel.end.inbox))
+        return is_far_silent and not any(channel.end.inbox for channel in others)
+
+    def watch(self, wire, events):
+        """As `epoll_ctl`, for one event."""
+        channel = wire.channel
+
+        def is_ready():
+            has_room = events & EPOLLOUT and channel.writable
+            return has_room or (events & EPOLLIN and (channel.begun or channel.end.inbox))
+
+        self._port.bell.watch_once(channel, is_ready)
 
     def is_connected(self, wire):
         """As `poll`, for a local connection's hang-up."""

@@ -90,12 +90,12 @@ class Port:
         self.backlogs = set()
         self._lines = {}
         self._sleepers = []
-        self._bell = None
+        self.bell = None
         self.simulator = NativeSystem(self)
 
     def waker(self):
-        self._bell = _Bell(self)
-        return self._bell
+        self.bell = _Bell(self)
+        return self.bell
 
     def dial(self, address, handler, callee="", share=False, watchful=True):
         memory = Memory() if share else None
@@ -135,8 +135,8 @@ class Port:
 
     def wait(self, timeout):
         if timeout > 0:
-            if self._bell:
-                self._bell.arm(False)
+            if self.bell:
+                self.bell.arm(False)
             handlers.run()
             self.poll(timeout)
         ready = self._ready()
@@ -189,8 +189,10 @@ class Port:
     def _wake(self):
         for thread in self._sleepers:
             thread.wake()
-        if (bell := self._bell) and (bell.armed or (bell.watched and bell.watched.inbox)):
+        if (bell := self.bell) and (bell.armed or (bell.watched and bell.watched.inbox)):
             bell.ring()
+        elif bell:
+            bell.look()
 
 
 class _Lock:
@@ -213,7 +215,23 @@ class _Lock:
 class _Bell:
     def __init__(self, port):
         self._port, self._waiter, self.watched = port, None, None
-        self.armed = self._rung = False
+        self.armed = self._rung = self._stirred = False
+        self._conditions = {}
+
+    def fileno(self):
+        return -1
+
+    def watch_once(self, channel, condition):
+        self._conditions[channel] = condition
+        self.look()
+
+    def look(self):
+        """A condition that holds ends the wait, but does not ring."""
+        for channel in [channel for channel, holds in self._conditions.items() if holds()]:
+            del self._conditions[channel]
+            self._stirred = True
+            if self._waiter:
+                self._waiter.wake()
 
     def watch(self, end):
         self.watched = end
@@ -229,10 +247,11 @@ class _Bell:
             self._waiter.wake()
 
     def wait(self, timeout):
-        if not self._rung:
+        if not (self._rung or self._stirred):
             self._waiter = getcurrent()
             self._waiter.wait(timeout)
-        self._waiter, self._rung = None, False
+        has_rung, self._waiter, self._rung, self._stirred = self._rung, None, False, False
+        return has_rung
 
     def close(self):
         pass

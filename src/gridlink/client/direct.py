@@ -73,7 +73,7 @@ class Outgoing:
     """Memory and programs for the put's own pass, once a first packet has shown that they fit."""
     is_piece: bool = False
     """Whether a first packet has shown that its rows are the whole piece."""
-    ring: Iterator[tuple[Buffer, tuple[SharedFile, int]]] | None = None
+    ring: Iterator[tuple[tuple[Any, ...], tuple[SharedFile, int]]] | None = None
     source: tuple[SharedFile, int] | None = None
     """Where that memory is, if it is in a file."""
     offsets: list[int] = field(default_factory=list)
@@ -131,8 +131,7 @@ class Sender:
         for route in due:
             if route.order and not route.skipped:
                 if route.ring:
-                    place, route.source = next(route.ring)
-                    route.order = place, *route.packer.programs
+                    route.order, route.source = next(route.ring)
                 yield route.order
 
     def pack(self, due: list[Outgoing], time: int, piece: Body, sizes: list[int]) -> Packets:
@@ -190,7 +189,8 @@ class Sender:
         (memory, allocator), size = self._rings, route.packer.capacity
         for _ in range(2 + min(route.max_behind, _IN_SOCKETS // size)):
             route.offsets.append(allocator.take(size))
-        route.ring = cycle([(memory.view(at, size), (memory.file, at)) for at in route.offsets])
+        orders = [(memory.view(at, size), *route.packer.programs) for at in route.offsets]
+        route.ring = cycle(zip(orders, [(memory.file, at) for at in route.offsets], strict=True))
 
     def _hang_up(self, connection: Connection) -> None:
         connection.close()

@@ -62,7 +62,6 @@ class GetPlan(_calls.Get):
 
         addressed = rank.session.addressed
         self.confirm = template(addressed(m.ConfirmLife(self._name, 0)), "time", "ticket")
-        self.okay = template(m.Okay(0), "ticket")
         self.noted = template(addressed(m.Noted(self._name, 0)), "time")
         self.label = msgspec.msgpack.encode(self._name)
         self.unchanged, self.forms = unchanged, dict(forms.fields)

@@ -9,6 +9,7 @@ finishes the put. See journal/native-calls.md.
 """
 
 from collections.abc import Container
+from math import inf
 
 from gridlink.client.calls.get_plan import GetPlan
 from gridlink.client.calls.put_plan import PutPlan
@@ -17,14 +18,27 @@ from gridlink.client.frame import Frame
 from gridlink.client.getting.input import Input
 from gridlink.client.native.lent import Rank
 from gridlink.client.net.poller import Connection
+from gridlink.client.net.progress_thread import ProgressThread
 from gridlink.client.net.session import Session
 from gridlink.client.out.arrays import OutForms
 from gridlink.client.putting.output import Output
 from gridlink.client.stopwatch import Stopwatch
+from gridlink.config.spec import RunSpec
+
+
+def _is_lagged(run: RunSpec, component: str, output: str) -> bool:
+    """Whether no model needs this output's puts in the step that makes them."""
+    models = (spec for spec in run.components.values() if spec.outputs)
+    reads = (read for spec in models for read in spec.inputs.values())
+    own = [read for read in reads if (read.producer, read.output) == (component, output)]
+    return all(read.lag and not read.read_every for read in own)
 
 
 class Plans:
-    def __init__(self, session: Session, turns: Turns, stopwatch: Stopwatch) -> None:
+    progress: ProgressThread
+
+    def __init__(self, run: RunSpec, session: Session, turns: Turns, stopwatch: Stopwatch) -> None:
+        self._run = run
         self._session, self._turns, self._stopwatch = session, turns, stopwatch
         self.puts: dict[str, PutPlan] = {}
         self.gets: dict[str, GetPlan] = {}
@@ -32,13 +46,16 @@ class Plans:
         self._callers: Container[Connection] = ()
 
     def follow_put(self, output: str, flow: Output) -> None:
-        """Plan the puts after the one that has just been saved, if they are usual."""
+        """Plan the puts after the last that has been saved, if they are usual."""
         self._callers, plan = flow.callers, self.puts.get(output)
         if not (plan and plan.is_current()):
             if plan:  # Another thread may be about to call it.
                 self.puts.pop(output).time = -1
             if flow.is_usual and PutPlan.can_serve(flow) and (rank := self._attached_rank()):
-                self.puts[output] = PutPlan(rank, self._turns, self._stopwatch, output, flow)
+                may_keep = _is_lagged(self._run, self._session.component, output)
+                self.puts[output] = PutPlan(
+                    rank, self._turns, self._stopwatch, output, flow, may_keep
+                )
 
     def follow_get(self, input: str, flow: Input, forms: OutForms, last: Frame) -> None:
         """Plan the reads after the one that has just given this frame, if they are usual."""
@@ -70,7 +87,7 @@ class Plans:
             return self.forget()
         if session.calls or session.fatal or session.has_aborted or session.vouching.owed:
             return
-        wires = rank.answering
+        wires = rank.near, *rank.answering
         if session.poller.backlogs or not all(wire.channel.is_between_frames() for wire in wires):
             return
         for put in self.puts.values():
@@ -83,7 +100,12 @@ class Plans:
         rank.others = session.poller.descriptors(*unwatched)
         rank.ticket = session.ticket
         rank.commits, rank.taken, rank.freed = rank.segment.counts
+        rank.asked, rank.is_near_watched = 0, False
         rank.is_granted, rank.needs_python = True, False
+
+    def attend(self) -> float | None:
+        rank = self._rank
+        return rank.attend() if rank else inf
 
     def revoke(self) -> None:
         """Take in what the plans have done. A put or get that they have left unreturned is void."""
@@ -95,18 +117,25 @@ class Plans:
         plans: list[PutPlan | GetPlan] = [*self.puts.values(), *self.gets.values()]
         if not (used := [plan for plan in plans if plan.is_used]):
             return
+        flying, puts = rank.flying.copy(), [plan for plan in used if isinstance(plan, PutPlan)]
+        rank.flying.clear()
+        for put in flying:
+            put.release_kept()
         for plan in used:
             plan.take_in()
+        for put in puts:
+            put.end_requests()
         for wire in *rank.answering, rank.near, *(lane for plan in used for lane in plan.wires):
             wire.hand_back()
-        for plan in used:
-            if isinstance(plan, PutPlan):
-                plan.give_up_unreturned()
+        for put in puts:
+            put.give_up_unreturned()
+        if flying:
+            self.progress.watch_if_busy()
 
     def _attached_rank(self) -> Rank | None:
         session = self._session
         if self._rank and self._rank.segment is not session.segment:
             self.forget()
         if self._rank is None and session.segment and not session.fatal:
-            self._rank = Rank(session, self._turns, self._stopwatch)
+            self._rank = Rank(session, self._turns, self._stopwatch, self.progress.waker)
         return self._rank

@@ -17,29 +17,46 @@ from gridlink.wire import messages as m
 
 _MOST_ROWS = 256
 """Sets of rows in one put. C writes its message on the stack."""
+_PATIENCE_FOR_CREDIT = 0.5
+"""Python asks anew after that, and hears why the put is held."""
+
+
+class Flight:
+    """What the receipt of a native put knows. The put is saved unless its plan still has this, or
+    Python has adopted it."""
+
+    adopted: PendingCall[m.PutAck] | None = None
 
 
 class PutPlan(_calls.Put):
     rank: Rank
+    receipt: Flight | None
 
     @staticmethod
     def can_serve(flow: Output) -> bool:
-        """Months, checks of ranges, and packets that are large or not made in the put's own pass
-        are left to Python."""
+        """Months, checks of ranges, and packets that are not made in the put's own pass are left to
+        Python."""
         routes, rows = flow.routes, flow.slot_layout.row_plans
         reads = [(each.every, each.lag) for each in rows] + [(r.every, r.lag) for r in routes]
         periods = [flow.period, *(period for read in reads for period in read)]
         return (
             all(type(period) is int for period in periods)
-            and all(route.is_piece or (route.order and not route.ring) for route in routes)
+            and all(route.is_piece or route.order for route in routes)
             and all(len(route.caller.routes) == 1 for route in routes)
             and len(rows) <= _MOST_ROWS
             and not (flow.writer.checks_ranges or flow.has_closing_put)
         )
 
     def __init__(
-        self, rank: Rank, turns: Turns, stopwatch: Stopwatch, output: str, flow: Output
+        self,
+        rank: Rank,
+        turns: Turns,
+        stopwatch: Stopwatch,
+        output: str,
+        flow: Output,
+        may_keep: bool,
     ) -> None:
+        """With `may_keep`, a long put that does not wait is sent only once the model computes."""
         self.rank, self._turns, self._stopwatch = rank, turns, stopwatch
         self._output, self._flow = output, flow
         self._layout, self._routes = flow.slot_layout, list(flow.routes)
@@ -48,7 +65,9 @@ class PutPlan(_calls.Put):
         self.time = self.unreturned = self.slot = -1
         assert isinstance(flow.period, int)
         self.period, self.until, self.credit_word = flow.period, flow.end, flow.credit_word
-        self.patience = USUAL_WAIT + LATE
+        self.patience, self.patience_for_credit = USUAL_WAIT + LATE, _PATIENCE_FOR_CREDIT
+        self.receipt = self.kept = None
+        self.least_kept = SEND_FROM_FILE if may_keep else m.ANY
 
         self.write = _apply.write
         self.names, self.program, self.form = flow.writer.arguments
@@ -63,6 +82,9 @@ class PutPlan(_calls.Put):
             wire.packet = template(m.Packet(0, route.lane), "time")
             if route.order:
                 wire.buffer = route.order[0]
+            if route.ring:
+                wire.ring, (_, (file, _)) = route.ring, next(route.ring)
+                wire.file_descriptor = file.descriptor if wire.channel.SENDS_FILES else -1
 
         session, far = rank.session, rank.far
         put = session.addressed(m.Put(output, 0, extent=self.extent, commits=True))
@@ -70,6 +92,9 @@ class PutPlan(_calls.Put):
         self.stored = template(m.Stored(0), "ticket")
         write = session.addressed(m.WritePut(output, 0, 0, 0, b""))
         self.write_put = template(write, "time", "slot", "size", "digest", "ticket")
+        ask = session.addressed(m.RequestCredit(output, 0))
+        self.request_credit = template(ask, "time", "ticket")
+        self.credit = template(m.Credit(0, 0), "ticket", "held_from")[:2]
         self.doorbell = template(session.addressed(m.Committed()))
         self.least_in_file, self.least_judged = m.ANY, SEND_FROM_FILE
         if far.channel.SENDS_FILES:
@@ -89,21 +114,45 @@ class PutPlan(_calls.Put):
         self.time = flow.unsaved if flow.is_usual and self.is_current() else -1
         self.held_from = flow.held_from
 
+    def release_kept(self) -> None:
+        """Leave it to Python to send a piece that has been kept back."""
+        if self.kept:
+            self.rank.far.unsent += self.kept
+            self.rank.far.is_stuck, self.kept = True, None
+
     def take_in(self) -> None:
-        flow, segment = self._flow, self.rank.segment
+        flow = self._flow
+        self.time -= self.period * (self.slot >= 0)
         if self.time > flow.unsaved:
             flow.passed(self.time - self.period)
         flow.repeatable = self.unreturned if self.unreturned >= 0 else None
         if self.slot >= 0:
-            put = segment.adopt(self.slot, self._layout.size, self.extent, self.record_size)
-            self._adopted = flow.adopt(put, self.sizes, self.is_stored)
-        if self.is_cut_off:
-            self.rank.session.end_attachment()
+            self._adopt()
         self.unreturned = self.slot = -1
-        self.is_used = self.is_cut_off = False
+        self.receipt = self.packets = None
+        self.is_used = False
+
+    def _adopt(self) -> None:
+        for wire, route in zip(self.wires, self._routes, strict=True):
+            route.order, route.source = getattr(wire, "place", (route.order, route.source))
+        put = self.rank.segment.adopt(self.slot, self._layout.size, self.extent, self.record_size)
+        call = self._flow.adopt(put, self.sizes, self.is_stored)
+        if self.receipt:
+            self.receipt.adopted = call
+        if self.unreturned == put.time:
+            self._adopted = call
+
+    def end_requests(self) -> None:
+        """Once all the plans have been taken in."""
+        session = self.rank.session
+        if self.asked:
+            session.tell_both(m.Cancel(ticket=self.asked))
+        if self.is_cut_off:
+            session.end_attachment()
+        self.asked, self.is_cut_off = 0, False
 
     def give_up_unreturned(self) -> None:
-        """A put in flight is given up, as after any interrupt, unless its own call goes on."""
+        """As after any interrupt, if the put's own call has not returned and does not go on."""
         if self._adopted and not self._is_finishing:
             self._flow.give_up(self._adopted)
             self._adopted = None
@@ -135,13 +184,13 @@ class PutPlan(_calls.Put):
         with signals.held, self._turns.naming("put", self._output, time):
             if not self.rank.is_granted:  # A handler has used the link.
                 return self.time > time
-            self._is_finishing = True
+            self._is_finishing, waits = True, self.receipt is None
             try:
                 self._turns.plans.revoke()
             finally:
                 call, self._adopted, self._is_finishing = self._adopted, None, False
-            if call:
-                self._flow.finish_adopted(call, self.rank.session.poller.now() - self.began)
+            if call and waits:
+                self._flow.finish_adopted(call, self.rank.session.poller.now() - self.sent)
             self._stopwatch.account(self.began, time)
             self._turns.plans.grant()
             return True

@@ -9,6 +9,7 @@
 #include <math.h>
 #include <poll.h>
 #include <structmember.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -21,6 +22,7 @@
 #include "rank.h"
 #include "wire.h"
 #include "put.h"
+#include "flight.h"
 #include "get.h"
 
 static PyMemberDef *own_members(PyObject *self) {
@@ -69,12 +71,14 @@ static PyTypeObject RankType = {TYPE("Rank", F(turns), F(times), F(near), F(far)
                                      F(ticket), F(commits), F(taken), F(freed), F(commits_word), F(freed_word),
                                      F(throttled_word), F(pinned_word), F(ring_from_word), F(awaited_word),
                                      F(commit_ring), F(freed_ring), F(slots),
-                                     F(is_granted), F(needs_python))};
+                                     F(flying), F(okay), F(asked), F(waker), F(is_granted), F(needs_python), F(is_near_watched)),
+                                .tp_methods = (PyMethodDef[]){{"attend", (PyCFunction)attend, METH_NOARGS}, {NULL}}};
 #undef Self
 
 #define Self Wire
 static PyTypeObject WireType = {
-    TYPE("Wire", F(unsent), F(flush), F(cipher), F(packet), F(route), F(buffer), F(descriptor), F(is_stuck)),
+    TYPE("Wire", F(unsent), F(flush), F(cipher), F(packet), F(route), F(buffer), F(descriptor), F(is_stuck),
+         F(ring), F(place), F(file_descriptor)),
     .tp_methods = (PyMethodDef[]){{"take_unused", (PyCFunction)take_unused, METH_NOARGS}, {NULL}},
 };
 #undef Self
@@ -84,14 +88,16 @@ static PyTypeObject PutType = {
     TYPE("Put", F(rank), F(names), F(write), F(program), F(form), F(rows), F(lanes), F(spares), F(prepared), F(file), F(put),
          F(stored), F(write_put), F(doorbell), F(sizes), F(time), F(period), F(until), F(held_from), F(credit_word), F(extent),
          F(descriptor), F(least_in_file), F(least_judged), F(unreturned), F(slot), F(record_size), F(patience), F(began), F(is_used),
-         F(is_stored), F(is_cut_off)),
+         F(is_stored), F(is_cut_off), F(request_credit), F(credit), F(asked), F(patience_for_credit), F(receipt), F(kept), F(least_kept),
+         F(packets), F(sent)),
+    .tp_methods = (PyMethodDef[]){{"redeem", (PyCFunction)redeem, METH_NOARGS}, {NULL}},
     .tp_as_mapping = &(PyMappingMethods){.mp_subscript = (binaryfunc)native_put},
 };
 #undef Self
 
 #define Self Get
 static PyTypeObject GetType = {
-    TYPE("Get", F(rank), F(confirm), F(okay), F(noted), F(unchanged), F(forms), F(lanes), F(board), F(bundles),
+    TYPE("Get", F(rank), F(confirm), F(noted), F(unchanged), F(forms), F(lanes), F(board), F(bundles),
          F(board_words), F(inbox), F(program), F(finish), F(conversion), F(pool), F(fingerprint), F(planes), F(frame_type),
          F(frame_state), F(fraction_of), F(time), F(every), F(note_word), F(receipt_word), F(alarm_word), F(lines),
          F(width), F(tag_in_line), F(window_first), F(window_last), F(unreturned), F(awaited), F(patience), F(began),

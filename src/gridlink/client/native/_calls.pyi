@@ -1,4 +1,4 @@
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from numpy.typing import NDArray
@@ -41,6 +41,10 @@ class Wire:
     """Of an incoming lane: its `packets` and `next`."""
     buffer: _Array
     """For what it reads. An outgoing lane's packets are made in it, unless they are the piece."""
+    ring: Iterator[Any]
+    place: Any
+    file_descriptor: int
+    """Only for long packets: their `Outgoing.ring`, its last item, and its file's, or -1."""
     is_stuck: bool
     """Its socket was full or broken."""
     def take_unused(self) -> bytes: ...
@@ -78,6 +82,14 @@ class Rank:
     is_granted: bool
     needs_python: bool
     """A call has left something undone, so Python is to serve the next."""
+    flying: list[Any]
+    """The plans that have a put in flight, with the oldest first."""
+    okay: _Template
+    asked: int
+    """The ticket of a get's `ConfirmLife` that is unanswered, or 0."""
+    waker: int
+    is_near_watched: bool
+    def attend(self) -> float | None: ...
 
 class Put:
     rank: Rank
@@ -119,12 +131,24 @@ class Put:
     """Far has answered the put in flight, and near has been asked to write it."""
     is_cut_off: bool
     """The far holder has answered, but near could not be given the put."""
-    def __getitem__(self, call: tuple[Any, Any], /) -> bool | None: ...
+    receipt: Any
+    """Of the put in flight, if its call does not wait."""
+    kept: tuple[Any, Any] | None
+    """Its frame, until that is sent."""
+    least_kept: int
+    sent: float
+    packets: object
+    request_credit: _Template
+    credit: _Template
+    patience_for_credit: float
+    asked: int
+    """The ticket of a request for credit that is unanswered, or 0."""
+    def __getitem__(self, call: tuple[Any, Any, Any], /) -> bool | None: ...
+    def redeem(self) -> None: ...
 
 class Get:
     rank: Rank
     confirm: _Template
-    okay: _Template
     noted: _Template
     label: bytes
     """The input's name, as it is sent."""

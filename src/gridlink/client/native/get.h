@@ -8,7 +8,7 @@ static const double DISK_PATIENCE = 0.25; /* seconds */
 typedef struct {
     PyObject_HEAD
     Rank *rank;
-    PyObject *confirm, *okay, *noted, *label, *unchanged, *forms;
+    PyObject *confirm, *noted, *label, *unchanged, *forms;
     PyObject *lanes, *board, *bundles, *board_words; /* where the rows come: by lanes, or else on the board */
     Windows *inbox;
     PyObject *program, *finish, *conversion, *pool, *fingerprint, *planes, *frame_type, *frame_state, *fraction_of;
@@ -25,14 +25,10 @@ typedef struct {
     PyObject *time, *rows, *frame, *into, *arrays;
     const int64_t *tag_at;
     int64_t tag;
+    bool is_expected; /* by far, which was told before a put, and in time. That put's answer confirms the read. */
 } Read;
 
 static void end_read(Read *read) { Py_XDECREF(read->rows), Py_XDECREF(read->frame), Py_XDECREF(read->into), Py_XDECREF(read->arrays); }
-
-/* Whether far has answered a put that came after the news of this read, and the get has begun in time. */
-static bool is_expected(const Get *get) {
-    return get->expected == get->time && get->rank->answered >= get->expected_by && get->began < get->expected_until;
-}
 
 static char *add_array(char *at, size_t length) {
     return length < 16 ? mempcpy(at, (char[]){0x90 + length}, 1) : mempcpy(at, (char[]){0xdc, length >> 8, length}, 3);
@@ -40,7 +36,7 @@ static char *add_array(char *at, size_t length) {
 
 /* Queues an `ExpectReads` before a put, for each input whose next read is no later than `until`. The put's round trip
  * then serves those gets too. The fields that vary are inputs, time and times. */
-static bool expect_reads(Rank *rank, Number until) {
+static bool expect_reads(Rank *rank, Number until, Number ticket) {
     Get *due[PyTuple_GET_SIZE(rank->gets) + 1];
     size_t count = 0, room = sizeof(Header) + room_for(rank->expect_reads);
     Number latest = 0;
@@ -58,15 +54,16 @@ static bool expect_reads(Rank *rank, Number until) {
     if (!head || !queue(rank->far, head, NULL)) return false;
     const double ends = now(rank) + rank->expected_for;
     for (Get **each = due, *get; each < due + count && (get = *each); each++)
-        get->expected = get->time, get->expected_by = rank->ticket + 1, get->expected_until = ends, get->is_untold = false;
+        get->expected = get->time, get->expected_by = ticket, get->expected_until = ends, get->is_untold = false;
     return true;
 }
 
 static bool is_open(const Get *get) { return load_word(word_at(get->rank, get->note_word)) == get->time; }
 
-/* While a word has this value. It is one of `words`, which lie in `array`. */
+/* While a word has this value. It is one of `words`, which lie in `array`. If puts are in flight, it lands those instead. */
 static bool sleep_on(Rank *rank, PyObject *words, void *array, const int64_t *word, Number value, double seconds) {
     const Py_ssize_t at = word - (int64_t *)PyArray_DATA((PyArrayObject *)array);
+    if (PyList_GET_SIZE(rank->flying)) return land_all(rank, now(rank) + seconds);
     if (!run_handlers(rank)) return false;
     if (is_simulated(rank)) return succeeded(PyObject_CallMethod(rank->system, "sleep_on", "OnLd", words, at, value, seconds));
     const struct timespec timeout = {seconds, 1e9 * (seconds - (time_t)seconds)};
@@ -133,13 +130,13 @@ static bool await_packets(Get *get, Read *read, double deadline) {
         for (Py_ssize_t k = 0; k < count; k++) {
             if (PyList_GET_ITEM(read->rows, k)) continue;
             Wire *lane = lane_at(get, k);
-            const Found found = look_for(get->rank, lane, lane->packet, get->time, true);
+            const Found found = look_for(get->rank, lane, lane->packet, get->time, AND_A_BODY);
             if (found == WHOLE) PyList_SET_ITEM(read->rows, k, sound_body(lane));
             if (found == NOT_YET && is_announced[k]) awaited[lacking++] = lane;
             else if (!PyList_GET_ITEM(read->rows, k)) return false;
         }
         if (!lacking) return true;
-        if (!await_wires(get->rank, awaited, lacking, POLLIN, deadline)) return false;
+        if (!land_all(get->rank, deadline) || !await_wires(get->rank, awaited, lacking, POLLIN, deadline)) return false;
     }
 }
 
@@ -270,13 +267,23 @@ static bool await_disks(Get *get) {
     }
 }
 
+/* It always looks at the other sockets too, which may have bad news. */
+static bool await_confirmation(Get *get, Read *read, double deadline) {
+    Rank *rank = get->rank;
+    bool has_looked = false;
+    while (read->is_expected ? rank->answered < get->expected_by : rank->asked)
+        if (!(has_looked = await_holders(rank, deadline))) return false;
+    return has_looked || is_calm(rank);
+}
+
 /* Steps 3 to 5, up to the note. Until that, whatever goes wrong leaves the read unread and `out` unchanged. */
 static bool fetch(Get *get, Read *read, PyObject *out, PyObject *keep) {
     Rank *rank = get->rank;
     const double deadline = get->began + get->patience;
 
     /* 3. Ask far to confirm the rank's life, unless it expects this read. Meanwhile wait for the rows. */
-    if (!is_expected(get) && !say(rank, rank->far, get->confirm, (Number[]){get->time, ++rank->ticket})) return false;
+    read->is_expected = get->expected == get->time && get->began < get->expected_until;
+    if (!read->is_expected && !say(rank, rank->far, get->confirm, (Number[]){get->time, rank->asked = ++rank->ticket})) return false;
     const bool have_come = get->board == Py_None ? await_packets(get, read, deadline) : await_bundles(get, read, deadline);
     rank->times->waited += Py_MAX(now(rank) - get->began, 0);
     if (!have_come || (get->awaits_disks && !ask_for_disks(get))) return false;
@@ -292,7 +299,7 @@ static bool fetch(Get *get, Read *read, PyObject *out, PyObject *keep) {
     /* 5. Wait for any disks and for far's confirmation, and let the model's own code refuse the frame. */
     const double built = now(rank);
     const bool is_secured = !get->awaits_disks || await_disks(get);
-    const bool is_confirmed = is_secured && (is_expected(get) ? has_no_news(rank) : await_answer(rank, rank->far, get->okay, deadline));
+    const bool is_confirmed = is_secured && await_confirmation(get, read, deadline);
     rank->times->waited += Py_MAX(now(rank) - built, 0);
     if (!is_confirmed) return false;
     if (!read->into && (out != Py_None || keep != get->unchanged)) {
@@ -309,7 +316,7 @@ static bool note(Get *get, Read *read, PyObject *deliver) {
     Rank *rank = get->rank;
     const Number time = get->time;
     if (!swap_word(word_at(rank, get->note_word), time, time + get->every)) return false;
-    get->is_untold = is_expected(get), get->unreturned = time, get->time += get->every;
+    get->is_untold = read->is_expected, get->unreturned = time, get->time += get->every;
     if (!use_packets(get, read) || !MAY_STOP(rank, reading, "Noted")) return false;
     if (!get->is_untold && !say(rank, rank->far, get->noted, &time) && PyErr_Occurred()) return false;
     if (!read->into) return true;

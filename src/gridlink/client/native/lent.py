@@ -5,6 +5,7 @@ import msgspec
 from gridlink.client.native import _calls
 from gridlink.client.net.poller import Connection
 from gridlink.client.net.session import Session
+from gridlink.client.net.waker import Waker
 from gridlink.wire import messages as m
 from gridlink.wire import segment as layout
 
@@ -49,7 +50,9 @@ class Rank(_calls.Rank):
     near: Wire
     far: Wire
 
-    def __init__(self, session: Session, turns: _calls.Turns, times: _calls.Times) -> None:
+    def __init__(
+        self, session: Session, turns: _calls.Turns, times: _calls.Times, waker: Waker
+    ) -> None:
         assert session.segment and session.holders
         self.session, self.segment = session, session.segment
         self.turns, self.times, self.system = turns, times, session.poller.simulator
@@ -61,6 +64,7 @@ class Rank(_calls.Rank):
         self.write_line = written = Wire(line) if line and not line.closed else None
         self.answering = (self.far, written) if written else (self.far,)
         """The wires that the plans read themselves."""
+        self.flying, self.waker, self.okay = [], waker.fileno(), template(m.Okay(0), "ticket")
         self.words, self.homes = self.segment.word_array(), self.segment.allocator.homes
         self.commits_word, self.freed_word = layout.COMMITS, layout.FREED
         self.throttled_word, self.pinned_word = layout.THROTTLED, layout.PINNED

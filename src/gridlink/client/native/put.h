@@ -1,4 +1,4 @@
-/* A usual put: steps 2, 3 and 5 of docs/architecture.md. `Output.begin` is the same in Python. */
+/* The steps of a usual put, which flight.h takes in turn. `Output.begin` is the same in Python. */
 
 /* Rows that a put makes when they are due: first those for the near holder, and then each lane's. */
 typedef struct { int64_t every, lag, plan, at; } Rows;
@@ -13,14 +13,17 @@ typedef struct {
     PyObject *put, *stored, *write_put, *doorbell, *sizes;
     Number time, period, until, held_from, credit_word, extent, descriptor, least_in_file, least_judged;
     Number unreturned, slot, record_size;
-    double patience, began;
+    PyObject *request_credit, *credit, *receipt, *kept, *packets;
+    Number current, ticket, asked, size, least_kept;
+    char digest[DIGEST];
+    double patience, patience_for_credit, began, sent;
     char is_used, is_stored, is_cut_off;
 } Put;
 
 static size_t count_rows(const Put *put) { return PyBytes_GET_SIZE(put->rows) / sizeof(Rows); }
 static size_t first_lane(const Put *put) { return count_rows(put) - PyTuple_GET_SIZE(put->lanes); }
 static const Rows *rows_at(const Put *put, size_t k) { return (Rows *)PyBytes_AS_STRING(put->rows) + k; }
-static bool is_due(const Put *put, size_t k) { return !((put->time + rows_at(put, k)->lag) % rows_at(put, k)->every); }
+static bool is_due(const Put *put, size_t k) { return !((put->current + rows_at(put, k)->lag) % rows_at(put, k)->every); }
 
 static Wire *lane_of(const Put *put, size_t k) { return (Wire *)PyTuple_GET_ITEM(put->lanes, k - first_lane(put)); }
 
@@ -45,6 +48,16 @@ static PyObject *find_slot(Put *put) {
     return last_spare(put);
 }
 
+/* Where and how the put's pass makes these rows. As in `Sender.orders`, a long packet has the next place in its ring. */
+static PyObject *order_for(Put *put, PyObject *slot, size_t k) {
+    Wire *lane = k < first_lane(put) ? NULL : lane_of(put, k);
+    if (!lane || !lane->ring) return PyList_GET_ITEM(PyTuple_GET_ITEM(slot, ORDERS), k);
+    Py_XSETREF(lane->place, PyIter_Next(lane->ring));
+    PyObject *order = PyTuple_GET_ITEM(lane->place, 0);
+    Py_SETREF(lane->buffer, (PyArrayObject *)Py_NewRef(PyTuple_GET_ITEM(order, 0)));
+    return order;
+}
+
 /* Gives the piece's size and digest, and the sizes of the rows. It declines fields that are not as they should be. */
 static PyObject *write_piece(Put *put, PyObject *given, PyObject *slot) {
     const Py_ssize_t count = PyTuple_GET_SIZE(put->names);
@@ -56,7 +69,7 @@ static PyObject *write_piece(Put *put, PyObject *given, PyObject *slot) {
         PyList_SET_ITEM(fields, k, Py_NewRef(field));
     }
     for (size_t k = 0; k < count_rows(put); k++)
-        if (are_made(put, k) && PyList_Append(orders, PyList_GET_ITEM(PyTuple_GET_ITEM(slot, ORDERS), k))) return NULL;
+        if (are_made(put, k) && PyList_Append(orders, order_for(put, slot, k))) return NULL;
     PyObject **form = PySequence_Fast_ITEMS(put->form);
     OWNED *written = CALL(put->write, put->program, fields, PyTuple_GET_ITEM(slot, PIECE), orders, form[0], form[1], form[2], form[3]);
     return written && PyTuple_Check(written) ? Py_NewRef(written) : NULL;
@@ -68,7 +81,7 @@ static size_t size_at(const Put *put, size_t made) { return PyLong_AsSize_t(PyLi
 static char *add_put(char *at, const Put *put, Number slot, size_t size, const char *digest) {
     size_t due = 0;
     for (size_t k = 0; k < first_lane(put); k++) due += is_due(put, k);
-    at = add_number(add_part(at, put->put, 0), put->time);
+    at = add_number(add_part(at, put->put, 0), put->current);
     at = add_number(add_part(at, put->put, 1), slot);
     at = add_number(add_part(at, put->put, 2), size);
     at = mempcpy(mempcpy(add_part(at, put->put, 3), "\xc4\x10", 2), digest, DIGEST);
@@ -83,45 +96,50 @@ static char *add_put(char *at, const Put *put, Number slot, size_t size, const c
     return add_part(add_number(add_part(at, put->put, 5), put->rank->ticket + 1), put->put, 6);
 }
 
-/* Queues the piece for the far holder, and writes the put's record after its extent. From here on it is in flight.
- * Gives the frame's body. */
-static PyObject *queue_piece(Put *put, PyObject *slot, size_t size, const char *digest) {
+/* Makes the frame for the far holder, and writes the put's record after its extent. From here on it is in flight. */
+static bool keep_piece(Put *put, PyObject *slot, PyObject *receipt) {
+    const size_t size = put->size;
     Rank *rank = put->rank;
     PyObject *piece = PyTuple_GET_ITEM(slot, PIECE);
     PyArrayObject *record = (PyArrayObject *)PyTuple_GET_ITEM(slot, RECORD);
     const Py_ssize_t last = PyList_GET_SIZE(put->spares) - 1;
     const Number at = PyLong_AsLongLong(PyList_GET_ITEM(put->spares, last));
     char frame[sizeof(Header) + room_for(put->put) + DIGEST + 4 * LONGEST_NUMBER * first_lane(put)];
-    char *text = frame + sizeof(Header), *end = add_put(text, put, at, size, digest);
-    if (end - text > PyArray_DIM(record, 0)) return NULL;
-    OWNED *head = head_of(frame, end, size, digest);
+    char *text = frame + sizeof(Header), *end = add_put(text, put, at, size, put->digest);
+    if (end - text > PyArray_DIM(record, 0)) return false;
+    OWNED *head = head_of(frame, end, size, put->digest);
     OWNED *body = (Number)size >= put->least_in_file ? Py_BuildValue("LLLO", put->descriptor, at, at + size, put->file)
                                                      : view_of(piece, PyArray_BYTES((PyArrayObject *)piece), size);
-    if (!head || !body || !queue(rank->far, head, body)) return NULL;
+    OWNED *kept = head && body ? PyTuple_Pack(2, head, body) : NULL;
+    if (!kept || PyList_Append(rank->flying, (PyObject *)put)) return false;
     memcpy(PyArray_BYTES(record), text, put->record_size = end - text);
-    put->is_used = true, put->is_stored = false, put->unreturned = put->time, put->slot = at, rank->taken++, rank->ticket++;
-    return PyList_SetSlice(put->spares, last, last + 1, NULL) ? NULL : Py_NewRef(body);
+    Py_SETREF(put->kept, Py_NewRef(kept));
+    Py_SETREF(put->receipt, Py_NewRef(receipt));
+    put->is_used = true, put->is_stored = false, put->unreturned = put->current, put->slot = at, put->ticket = ++rank->ticket;
+    put->time += put->period, put->sent = now(rank), rank->taken++;
+    return !PyList_SetSlice(put->spares, last, last + 1, NULL);
 }
 
-static bool send_piece(Rank *rank, double deadline) {
-    while (!flush(rank->far))
-        if (rank->far->is_broken || now(rank) >= deadline || !await_wires(rank, &rank->far, 1, POLLOUT, deadline)) return false;
-    return true;
+static PyObject *body_of_packet(Wire *lane, size_t size) {
+    if (!lane->ring || lane->file_descriptor < 0) return view_of((PyObject *)lane->buffer, PyArray_BYTES(lane->buffer), size);
+    PyObject *source = PyTuple_GET_ITEM(lane->place, 1);
+    const Number at = PyLong_AsLongLong(PyTuple_GET_ITEM(source, 1));
+    return Py_BuildValue("LLLO", lane->file_descriptor, at, at + size, PyTuple_GET_ITEM(source, 0));
 }
 
 /* A list of the wire, the head and the body of each packet that is due. */
-static PyObject *pack(Put *put, PyObject *piece, size_t piece_size, const char *piece_digest) {
+static PyObject *pack(Put *put, PyObject *piece) {
     OWNED *packets = PyList_New(0);
     for (size_t k = 0, made = 0; packets && k < count_rows(put); made += are_made(put, k++)) {
         if (k < first_lane(put) || !is_due(put, k)) continue;
         Wire *lane = lane_of(put, k);
         PyArrayObject *rows = lane->buffer;
-        const size_t size = rows ? size_at(put, made) : piece_size;
-        char frame[sizeof(Header) + room_for(lane->packet)], digest[DIGEST];
+        const size_t size = rows ? size_at(put, made) : (size_t)put->size;
+        char frame[sizeof(Header) + room_for(lane->packet)], digest[DIGEST] = {0};
         if (rows) spell(hash_of(PyArray_BYTES(rows), size), digest);
-        char *end = add_message(frame + sizeof(Header), lane->packet, &(Number){put->time + rows_at(put, k)->lag});
-        OWNED *head = head_of(frame, end, size, rows ? digest : piece_digest);
-        OWNED *body = rows ? view_of((PyObject *)rows, PyArray_BYTES(rows), size) : Py_NewRef(piece);
+        char *end = add_message(frame + sizeof(Header), lane->packet, &(Number){put->current + rows_at(put, k)->lag});
+        OWNED *head = head_of(frame, end, size, rows ? digest : put->digest);
+        OWNED *body = rows ? body_of_packet(lane, size) : Py_NewRef(piece);
         OWNED *packet = head && body ? PyTuple_Pack(3, lane, head, body) : NULL;
         if (!packet || PyList_Append(packets, packet)) return NULL;
     }
@@ -129,18 +147,18 @@ static PyObject *pack(Put *put, PyObject *piece, size_t piece_size, const char *
 }
 
 /* As `Session._stored`. The fields that vary are time, slot, size, digest and ticket. */
-static bool have_near_write(Put *put, size_t size, const char *digest, double deadline) {
+static bool ask_near_to_write(Put *put) {
     Rank *rank = put->rank;
     Wire *line = rank->write_line;
     char frame[sizeof(Header) + room_for(put->write_put) + DIGEST], *at = frame + sizeof(Header);
-    const Number numbers[] = {put->time, put->slot, size};
+    const Number numbers[] = {put->current, put->slot, put->size};
     for (int k = 0; k < 3; k++) at = add_number(add_part(at, put->write_put, k), numbers[k]);
-    at = mempcpy(mempcpy(add_part(at, put->write_put, 3), "\xc4\x10", 2), digest, DIGEST);
-    at = add_part(add_number(add_part(at, put->write_put, 4), rank->ticket), put->write_put, 5);
+    at = mempcpy(mempcpy(add_part(at, put->write_put, 3), "\xc4\x10", 2), put->digest, DIGEST);
+    at = add_part(add_number(add_part(at, put->write_put, 4), put->ticket), put->write_put, 5);
     OWNED *head = head_of(frame, at, 0, NULL);
     put->is_stored = head && queue(line, head, NULL);
     put->is_cut_off = !put->is_stored;
-    return put->is_stored && flush(line) && await_answer(rank, line, put->stored, deadline);
+    return put->is_stored && flush(line);
 }
 
 /* Near finds a commit by itself, and says which it wants rung. But a put may return only while near lives,
@@ -161,7 +179,7 @@ static bool commit(Put *put) {
     if (!MAY_STOP(rank, committing, "swap") || !swap_word(word_at(rank, rank->commits_word), rank->commits, rank->commits + 1)) return false;
     rank->commits++;
     if (!MAY_STOP(rank, committing, "ring") || (must_ring(rank) && !say(rank, rank->near, put->doorbell, NULL))) return false;
-    put->is_cut_off = false, put->slot = -1, put->time += put->period;
+    put->is_cut_off = false, put->slot = -1;
     return MAY_STOP(rank, committing, "packets");
 }
 
@@ -171,52 +189,4 @@ static bool send_packets(Rank *rank, PyObject *packets) {
         rank->needs_python |= !(queue((Wire *)packet[0], packet[1], packet[2]) && flush((Wire *)packet[0]));
     }
     return !rank->needs_python;
-}
-
-static bool expect_reads(Rank *rank, Number until);
-
-/* True if the put has nothing left for Python to do. */
-static bool make_put(Put *put, PyObject *time, PyObject *fields) {
-    Rank *rank = put->rank;
-    const bool has_credit = put->time < put->held_from || put->time < load_word(word_at(rank, put->credit_word));
-    if (!has_credit || put->time >= put->until || load_word(word_at(rank, rank->throttled_word))) return false;
-    if (!PyDict_CheckExact(fields) || PyDict_GET_SIZE(fields) != PyTuple_GET_SIZE(put->names)) return false;
-    put->began = now(rank);
-
-    /* 2. Write the piece, its digest and its rows. */
-    OWNED *slot = Py_XNewRef(find_slot(put)), *written = slot ? write_piece(put, fields, slot) : NULL;
-    if (!written) return false;
-    Py_XSETREF(put->sizes, Py_NewRef(PyTuple_GET_ITEM(written, 2)));
-
-    /* 3. Send it to far, and make the packets while that answers. */
-    const size_t size = PyLong_AsSize_t(PyTuple_GET_ITEM(written, 0));
-    const char *digest = PyBytes_AS_STRING(PyTuple_GET_ITEM(written, 1));
-    if ((Number)size >= put->least_judged && !(succeeded(CALL_METHOD(put, judge_link, PyTuple_GET_ITEM(written, 0))) && rank->is_granted))
-        return false;
-    OWNED *piece = expect_reads(rank, put->time + put->period) ? queue_piece(put, slot, size, digest) : NULL;
-    if (!piece) return false;
-    const double deadline = now(rank) + put->patience;
-    OWNED *packets = send_piece(rank, deadline) ? pack(put, piece, size, digest) : NULL;
-    if (!packets || !await_answer(rank, rank->far, put->stored, deadline)) return false;
-    if ((PyObject *)rank->write_line != Py_None && !have_near_write(put, size, digest, deadline)) return false;
-
-    /* 5. Commit it. A handler that raises after that leaves the put to be repeated. */
-    if (!commit(put)) return false;
-    rank->times->native_puts++;
-    if (!send_packets(rank, packets) || !account(rank, put, put->began, time) || !run_handlers(rank)) return false;
-    return put->unreturned = -1, true;
-}
-
-/* plan[time, fields] gives True if the put is saved, False if Python has helped to save it, and None if it is unsaved. */
-static PyObject *native_put(Put *put, PyObject *call) {
-    if (!PyTuple_CheckExact(call) || PyTuple_GET_SIZE(call) != 2) return PyErr_Format(PyExc_TypeError, "a put has a time and fields");
-    Rank *rank = put->rank;
-    PyObject *time = PyTuple_GET_ITEM(call, 0);
-    if (!begin_turn(rank, time, &put->time)) return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
-    const Number planned = put->time;
-    if (make_put(put, time, PyTuple_GET_ITEM(call, 1))) return end_turn(rank, Py_NewRef(Py_True));
-    rank->needs_python = true;
-    const bool has_begun = put->unreturned == planned || put->time != planned;
-    const bool is_saved = has_begun && !PyErr_Occurred() && gave_true(CALL_METHOD(put, finish, time));
-    return end_turn(rank, is_saved ? Py_NewRef(Py_False) : NULL);
 }

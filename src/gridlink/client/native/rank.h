@@ -30,7 +30,10 @@ typedef struct {
     Number ticket, answered, commits, taken, freed;
     Number commits_word, freed_word, throttled_word, pinned_word, ring_from_word, awaited_word, commit_ring, freed_ring, slots;
     double expected_for;
-    char is_granted, needs_python;
+    PyObject *flying, *okay;
+    Number asked, waker;
+    char is_granted, needs_python, is_near_watched;
+    bool is_watched, is_attended;
 } Rank;
 
 #define NAMES(X) \
@@ -68,6 +71,7 @@ static PyObject *view_of(PyObject *owner, char *memory, npy_intp size) {
     return array;
 }
 
+static bool logs_puts(const Rank *rank) { return (PyObject *)rank->write_line != Py_None; }
 static bool is_simulated(const Rank *rank) { return rank->system != Py_None; }
 
 static double now(const Rank *rank) {
@@ -86,22 +90,34 @@ static bool run_handlers(Rank *rank) {
     return ran && rank->is_granted;
 }
 
-/* Takes the link's lock, if no other call has it or waits for it, and the plan is for this time. */
-static bool begin_turn(Rank *rank, PyObject *time, const Number *planned) {
+static void watch_holders(Rank *rank, bool is_watched);
+
+/* Takes the link's lock, if no other call has it or waits for it. The progress thread is waited for, if that is in C. */
+static bool take_turn(Rank *rank) {
     Turns *turns = rank->turns;
+    if (!rank->is_granted || PyList_GET_SIZE(turns->queue)) return false;
+    if (!gave_true(rank->is_attended ? PyObject_CallFunction(turns->acquire, "Od", Py_True, 0.05) : CALL(turns->acquire, Py_False))) return false;
+    if (turns->depth || !rank->is_granted || rank->needs_python || PyDict_GET_SIZE(turns->handovers))
+        return succeeded(PyObject_CallNoArgs(turns->release)), false;
+    if (rank->is_watched) watch_holders(rank, false);
+    return turns->depth = 1, true;
+}
+
+static PyObject *end_turn(Rank *rank, PyObject *result);
+
+/* As `take_turn`, if the plan is for this time. */
+static bool begin_turn(Rank *rank, PyObject *time, const Number *planned) {
     int is_huge;
-    if (!rank->is_granted || !PyLong_CheckExact(time)) return false;
-    const Number wanted = PyLong_AsLongLongAndOverflow(time, &is_huge);
-    if (wanted < 0 || wanted != *planned || PyList_GET_SIZE(turns->queue)) return false;
-    if (!gave_true(CALL(turns->acquire, Py_False))) return false;
-    if (!turns->depth && !rank->needs_python && !PyDict_GET_SIZE(turns->handovers)) return turns->depth = 1, true;
-    return succeeded(PyObject_CallNoArgs(turns->release)), false;
+    const Number wanted = PyLong_CheckExact(time) ? PyLong_AsLongLongAndOverflow(time, &is_huge) : -1;
+    if (wanted < 0 || wanted != *planned || !take_turn(rank)) return false;
+    return wanted == *planned || (succeeded(end_turn(rank, NULL)), false);
 }
 
 /* Gives the result, None for a call that has declined, or NULL for an error. */
 static PyObject *end_turn(Rank *rank, PyObject *result) {
     PyObject *kind, *error, *traceback;
     PyErr_Fetch(&kind, &error, &traceback);
+    if (rank->is_granted && PyList_GET_SIZE(rank->flying)) watch_holders(rank, true);
     rank->turns->depth = 0;
     succeeded(PyObject_CallNoArgs(rank->turns->release));
     PyErr_Restore(kind, error, traceback);

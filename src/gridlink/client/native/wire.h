@@ -8,9 +8,9 @@ enum { LONGEST_NUMBER = 9, BRIEF = 256 << 10 };
 
 struct Wire {
     PyObject_HEAD
-    PyObject *unsent, *flush, *cipher, *packet, *route;
+    PyObject *unsent, *flush, *cipher, *packet, *route, *ring, *place;
     PyArrayObject *buffer;
-    Number descriptor;
+    Number descriptor, file_descriptor;
     char is_stuck;
     bool is_broken, may_have_more;
     size_t start, end; /* of the bytes in its buffer that are yet to be used */
@@ -74,11 +74,12 @@ static bool queue(Wire *wire, PyObject *head, PyObject *body) {
     return parts && !PyList_SetSlice(wire->unsent, PY_SSIZE_T_MAX, PY_SSIZE_T_MAX, parts);
 }
 
-/* Sends a message that has no body. */
+/* Sends a message that has no body. Behind a piece in flight it may only be queued. */
 static bool say(Rank *rank, Wire *wire, PyObject *template, const Number *numbers) {
     char frame[sizeof(Header) + room_for(template)];
     OWNED *head = head_of(frame, add_message(frame + sizeof(Header), template, numbers), 0, NULL);
-    const bool said = head && queue(wire, head, NULL) && flush(wire);
+    const bool may_queue = wire == rank->far && PyList_GET_SIZE(rank->flying);
+    const bool said = head && queue(wire, head, NULL) && (flush(wire) || (may_queue && !wire->is_broken));
     return rank->needs_python |= !said, said;
 }
 
@@ -115,7 +116,7 @@ static bool await_wires(Rank *rank, Wire **wires, size_t count, short events, do
         if (!ready || (ready < 0 && errno != EINTR)) return false;
         for (size_t k = 0; ready > 0 && k < all; k++)
             if (k < count) wires[k]->may_have_more = sockets[k].revents;
-            else if (sockets[k].revents) return false;
+            else if (sockets[k].revents && sockets[k].fd != sockets[0].fd) return false; /* It may be near that is awaited. */
     }
     return true;
 }
@@ -151,11 +152,15 @@ static bool make_room(Wire *wire, size_t head, size_t size) {
 
 typedef enum { OTHER, NOT_YET, WHOLE } Found;
 
+/* What follows the expected bytes in their frame. */
+typedef enum { BARE, AND_A_BODY, AND_A_NUMBER } Rest;
+
 /* Reads on, without waiting, while the next frame may be the message with this number. It asks for as much
  * as the last frame had, so one `recv` is usually enough. */
-static Found look_for(Rank *rank, Wire *wire, PyObject *template, Number number, bool has_body) {
+static Found look_for(Rank *rank, Wire *wire, PyObject *template, Number number, Rest rest) {
     char text[room_for(template)];
-    const size_t length = add_message(text, template, &number) - text, head = sizeof(Header) + length;
+    const size_t length = add_message(text, template, &number) - text, leeway = rest == AND_A_NUMBER ? LONGEST_NUMBER : 0;
+    size_t head = sizeof(Header) + length;
     if (!make_room(wire, head, head + wire->body)) return OTHER;
     for (;;) {
         const char *frame = PyArray_BYTES(wire->buffer) + wire->start;
@@ -163,7 +168,8 @@ static Found look_for(Rank *rank, Wire *wire, PyObject *template, Number number,
         if (held >= sizeof(Header)) {
             const Header *header = (const Header *)frame;
             const size_t size = le64toh(header->size);
-            if (le32toh(header->length) != length || !size == has_body || size > MAX_BODY) return OTHER;
+            if (le32toh(header->length) - length > leeway || !size == (rest == AND_A_BODY) || size > MAX_BODY) return OTHER;
+            head = sizeof(Header) + le32toh(header->length);
             if (held >= head && memcmp(frame + sizeof(Header), text, length)) return OTHER;
             wire->head = head, wire->body = size;
             if (held >= head + size) return WHOLE;
@@ -184,25 +190,15 @@ static bool holds_nothing(Rank *rank, Wire *wire) {
     return wire->end += Py_MAX(count, 0), count < 0 && errno == EAGAIN;
 }
 
-/* Waits for a holder's answer. It always looks at the other sockets too, which may have bad news. */
-static bool await_answer(Rank *rank, Wire *wire, PyObject *template, double deadline) {
-    Found found = NOT_YET;
-    while (found == NOT_YET && await_wires(rank, &wire, 1, POLLIN, deadline))
-        found = look_for(rank, wire, template, rank->ticket, false);
-    if (found == WHOLE) use_frame(wire), rank->answered = rank->ticket;
-    return found == WHOLE;
-}
-
-/* Whether nothing has come from either holder, or from elsewhere. A cipher may hold bytes that `poll` cannot see. */
-static bool has_no_news(Rank *rank) {
-    Wire *far = rank->far;
-    if (far->start != far->end) return false;
-    if (is_simulated(rank)) return gave_true(PyObject_CallMethod(rank->system, "has_no_news", "OO", far, rank->others));
+/* Whether nothing has come from near or elsewhere, or from `far` if that is given. A cipher may hold bytes that `poll` cannot see. */
+static bool has_no_news(Rank *rank, Wire *far) {
+    if (far && far->start != far->end) return false;
+    if (is_simulated(rank)) return gave_true(PyObject_CallMethod(rank->system, "has_no_news", "OO", far ? (PyObject *)far : Py_None, rank->others));
     const size_t others = PyTuple_GET_SIZE(rank->others);
     struct pollfd sockets[others + 1];
-    for (size_t k = 0; k <= others; k++)
-        sockets[k] = (struct pollfd){k < others ? PyLong_AsLong(PyTuple_GET_ITEM(rank->others, k)) : far->descriptor, POLLIN};
-    return !poll(sockets, others + 1, 0) && (far->cipher == Py_None || !far->may_have_more || holds_nothing(rank, far));
+    for (size_t k = 0; k < others; k++) sockets[k] = (struct pollfd){PyLong_AsLong(PyTuple_GET_ITEM(rank->others, k)), POLLIN};
+    sockets[others] = (struct pollfd){far ? far->descriptor : -1, POLLIN};
+    return !poll(sockets, others + 1, 0) && (!far || far->cipher == Py_None || !far->may_have_more || holds_nothing(rank, far));
 }
 
 static PyObject *take_unused(Wire *wire, PyObject *unused) {

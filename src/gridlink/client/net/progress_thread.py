@@ -6,12 +6,14 @@ call left unsent. It may build the next frame. It never runs while a call does.
 
 import threading
 from collections.abc import Callable
+from contextlib import suppress
+from math import inf
 from typing import Protocol
 
 from gridlink.client.net.session import Session
 from gridlink.util.signals import without_signals
 
-_ROUND = 1.0
+_ROUND, _INSTANT = 1.0, 1e-6
 _CALM_ROUNDS = 3
 """After so many it dozes, since each wake-up takes the core and the caches from the model."""
 _DOZES = 8
@@ -24,6 +26,9 @@ class Grants(Protocol):
     def revoke(self) -> None: ...
 
     def grant(self) -> None: ...
+
+    def attend(self) -> float | None:
+        """Move their puts on. Gives the seconds until the next look, or None if a round is due."""
 
 
 class ProgressThread:
@@ -40,7 +45,7 @@ class ProgressThread:
         self._lock, self._plans = lock, plans
         self.is_watching = False
         """Whether something was on its way at the last look."""
-        self._waker = session.poller.waker()
+        self.waker = session.poller.waker()
         self._stopped, self._calm = False, 0
         session.on_detach = self.end_doze
         # The thread inherits the mask, so the model's signals go to the model's threads.
@@ -50,24 +55,24 @@ class ProgressThread:
         """For the end of a call, once the lock is free for the thread to take."""
         self.is_watching = not self._session.fatal and (self._busy() or not self._session.attached)
         if self.is_watching:
-            self._waker.arm()
+            self.waker.arm()
             self.end_doze()
 
     def end_doze(self) -> None:
         """After an unusual call, which may leave something for the next rounds."""
         dozes, self._calm = self._calm >= _CALM_ROUNDS, 0
         if dozes:
-            self._waker.ring()
+            self.waker.ring()
 
     def wake(self) -> None:
         """As `watch_if_busy`, but the thread also wakes now."""
         self.watch_if_busy()
-        self._waker.ring()
+        self.waker.ring()
 
     def stop(self) -> None:
         """To be called with the lock held."""
         self._stopped = True
-        self._waker.ring()
+        self.waker.ring()
 
     def _count_calm(self) -> None:
         """In a usual step, near says nothing to a rank that has a segment."""
@@ -77,23 +82,33 @@ class ProgressThread:
         elif session.segment and session.holders:
             self._calm += 1
             if self._calm >= _CALM_ROUNDS:
-                self._waker.watch(session.holders[0].fileno())
+                self.waker.watch(session.holders[0].fileno())
+
+    def _await_round(self, seconds: float) -> None:
+        """Meanwhile it attends to the puts that the plans have in flight."""
+        now = self._session.poller.now
+        until, nap = now() + seconds, inf
+        with suppress(MemoryError):
+            while (left := until - now()) > _INSTANT and not self.waker.wait(min(left, nap)):
+                if (asked := self._plans.attend()) is None:
+                    return
+                nap = asked
 
     def _run(self) -> None:
         session, poller = self._session, self._session.poller
         tend_at = poller.now() + _ROUND
         while True:
             if self._calm >= _CALM_ROUNDS:
-                self._waker.wait(max(_ROUND, session.patience / _DOZES))
+                self._await_round(max(_ROUND, session.patience / _DOZES))
                 self._calm = min(self._calm, _CALM_ROUNDS - 1)
             else:
-                self._waker.wait(_ROUND / 10 if self.is_watching else _ROUND)
-            self._waker.watch(None)
+                self._await_round(_ROUND / 10 if self.is_watching else _ROUND)
+            self.waker.watch(None)
             if not self._lock.acquire(blocking=self._stopped):
                 continue
             try:
                 if self._stopped:
-                    return self._waker.close()
+                    return self.waker.close()
                 self._plans.revoke()
                 poller.wait(0)
                 if poller.now() >= tend_at:
@@ -105,6 +120,6 @@ class ProgressThread:
                 self._plans.grant()
             except (OSError, MemoryError):  # The process is at a limit. A later round starts anew.
                 self.is_watching = False
-                self._waker.arm(False)
+                self.waker.arm(False)
             finally:
                 self._lock.release()

@@ -17,6 +17,10 @@ class Waker:
         self.armed = False
         self._watched: int | None = None
 
+    def fileno(self) -> int:
+        """Native calls add the holders' sockets to this `epoll`, while puts are in flight."""
+        return self._epoll.fileno()
+
     def arm(self, armed: bool = True) -> None:
         self.armed = armed
         with suppress(OSError, ValueError):  # Another thread may have closed the link.
@@ -29,15 +33,20 @@ class Waker:
                 self._epoll.unregister(self._watched)
         self._watched = descriptor
         if descriptor is not None:
+            with suppress(FileNotFoundError):
+                self._epoll.unregister(descriptor)
             self._epoll.register(descriptor, EPOLLIN)
 
     def ring(self) -> None:
         with suppress(OSError):
             self._rung.send(b"!", MSG_NOSIGNAL)
 
-    def wait(self, timeout: float) -> None:
-        if (self._heard.fileno(), EPOLLIN) in self._epoll.poll(timeout):
+    def wait(self, timeout: float) -> bool:
+        """True if it has rung. A socket that a native call has added only ends the wait."""
+        ready = [descriptor for descriptor, _ in self._epoll.poll(timeout)]
+        if is_heard := self._heard.fileno() in ready:
             self._heard.recv(4096)
+        return is_heard or self._descriptor in ready or self._watched in ready
 
     def close(self) -> None:
         self._epoll.close()
