@@ -89,6 +89,8 @@ class Port:
         self.now = self._process.now
         self.backlogs = set()
         self._lines = {}
+        self._listener = SimpleNamespace(end=SimpleNamespace(inbox=[]))
+        """To native calls it is readable from a caller's dial until Python next waits."""
         self._sleepers = []
         self.bell = None
         self.simulator = NativeSystem(self)
@@ -130,8 +132,12 @@ class Port:
 
     def listen(self, host, name, handler):
         address = f"{self._process.machine}:{self._process.pid}"
-        self._network.listeners[address] = self._process, name, partial(self._add, handler)
+        self._network.listeners[address] = self._process, name, partial(self._accept, handler)
         return address
+
+    def _accept(self, handler, end, segment):
+        self._listener.end.inbox.append(end)
+        return self._add(handler, end, segment)
 
     def wait(self, timeout):
         if timeout > 0:
@@ -140,6 +146,7 @@ class Port:
             handlers.run()
             self.poll(timeout)
         ready = self._ready()
+        self._listener.end.inbox.clear()
         for channel, line in ready:
             if line.backlog:
                 line.flush()
@@ -159,7 +166,8 @@ class Port:
 
     def descriptors(self, *left_out):
         lines = self._lines.items()
-        return tuple(channel for channel, line in lines if not any(line in c for c in left_out))
+        watched = [channel for channel, line in lines if not any(line in c for c in left_out)]
+        return *watched, self._listener
 
     def watch(self, channel, writable):
         (self.backlogs.add if writable else self.backlogs.discard)(channel)

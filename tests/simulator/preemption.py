@@ -29,7 +29,7 @@ READ = NativeSystem.reading, NativeSystem.building, Input._from_source, Input.co
 """From the look at the cursor, through the tag and the frame, to the note of the read."""
 BUILD = NativeSystem.building, FrameAssembler.frame
 _NATIVE = [getattr(NativeSystem, name).__code__ for name in ("committing", "reading", "building")]
-CALLS = Link.put, Link.get, Link.checkpoint, Link.next_time, Link._redeem
+CALLS = Link.put, Link.get, Link.checkpoint, Link.next_time, Link._redeem, Link._redeem_native
 
 
 class Interrupt(BaseException):

@@ -211,8 +211,9 @@ def test_the_news_of_a_restart_comes_anywhere_in_a_native_get(read):
 
 
 def a_successor_reads_on(world, _):
+    """For so long that every place in the inbox is written again."""
     world.start_rank(AIR)
-    after(world, AIR, "get", 10)
+    after(world, AIR, "get", 22)
 
 
 @pytest.mark.parametrize("spared", [True, False])
@@ -220,7 +221,7 @@ def test_a_read_in_place_is_right_only_if_near_spares_its_bundles(spared, monkey
     def reach(world):
         return after(world, AIR, "put", IN_PLACE)
 
-    scenario = one_way(air={"delivery": "bundled"}, steps=12, timeouts=(None,))
+    scenario = one_way(air={"delivery": "bundled"}, steps=24, timeouts=(None,))
     if not spared:
         without.near_ignores_pins(monkeypatch)
     with nullcontext() if spared else pytest.raises(Breach, match=r"^wrong"):

@@ -193,7 +193,7 @@ def a_consumer_whose_cursors_are_late_dies_with_its_broker(world):
     world.start()
     air = after(world, AIR, "get", 2, pause=True)
     sleep(2)
-    with holding(world, m.Noted | m.ConfirmLife, _from(air)):
+    with holding(world, m.Noted | m.ConfirmLife, _from(air)), holding(world, m.Receipts):
         air.resume()
         sleep(0.2)
         faults.destroy_broker(world, "b4")

@@ -18,14 +18,14 @@ static Put *oldest(const Rank *rank, Stage stage) {
     return NULL;
 }
 
-static bool expect_reads(Rank *rank, Number until, Number ticket);
+static bool expect_reads(const Put *put);
 
 /* Sends far as much of the kept pieces as its socket takes, and makes their packets while it answers. */
 static bool launch(Rank *rank) {
     for (Put *put; (put = oldest(rank, KEPT));) {
         PyObject *head = PyTuple_GET_ITEM(put->kept, 0);
         OWNED *piece = Py_NewRef(PyTuple_GET_ITEM(put->kept, 1));
-        if (!expect_reads(rank, put->current + put->period, put->ticket) || !queue(rank->far, head, piece)) return false;
+        if (!expect_reads(put) || !queue(rank->far, head, piece)) return false;
         Py_SETREF(put->kept, Py_NewRef(Py_None));
         put->sent = now(rank);
         if (!flush(rank->far) && rank->far->is_broken) return false;

@@ -18,6 +18,7 @@ typedef struct {
     Number arrived_word, arrival_alarm_word, secured_word;
     double patience, began, expected_until;
     char awaits_disks, is_used, builds_in_place, is_untold;
+    bool may_be_silent; /* A model whose puts do not wait is about to compute, so its next put would tell far late. */
 } Get;
 
 /* One read in the making. */
@@ -34,9 +35,11 @@ static char *add_array(char *at, size_t length) {
     return length < 16 ? mempcpy(at, (char[]){0x90 + length}, 1) : mempcpy(at, (char[]){0xdc, length >> 8, length}, 3);
 }
 
-/* Queues an `ExpectReads` before a put, for each input whose next read is no later than `until`. The put's round trip
+/* Queues an `ExpectReads` before a put, for each input whose next read is due by the next put. The put's round trip
  * then serves those gets too. The fields that vary are inputs, time and times. */
-static bool expect_reads(Rank *rank, Number until, Number ticket) {
+static bool expect_reads(const Put *put) {
+    Rank *rank = put->rank;
+    const Number until = put->current + put->period;
     Get *due[PyTuple_GET_SIZE(rank->gets) + 1];
     size_t count = 0, room = sizeof(Header) + room_for(rank->expect_reads);
     Number latest = 0;
@@ -54,7 +57,8 @@ static bool expect_reads(Rank *rank, Number until, Number ticket) {
     if (!head || !queue(rank->far, head, NULL)) return false;
     const double ends = now(rank) + rank->expected_for;
     for (Get **each = due, *get; each < due + count && (get = *each); each++)
-        get->expected = get->time, get->expected_by = ticket, get->expected_until = ends, get->is_untold = false;
+        get->expected = get->time, get->expected_by = put->ticket, get->expected_until = ends, get->is_untold = false,
+        get->may_be_silent = put->receipt == Py_None;
     return true;
 }
 
@@ -316,7 +320,7 @@ static bool note(Get *get, Read *read, PyObject *deliver) {
     Rank *rank = get->rank;
     const Number time = get->time;
     if (!swap_word(word_at(rank, get->note_word), time, time + get->every)) return false;
-    get->is_untold = read->is_expected, get->unreturned = time, get->time += get->every;
+    get->is_untold = read->is_expected && get->may_be_silent, get->unreturned = time, get->time += get->every;
     if (!use_packets(get, read) || !MAY_STOP(rank, reading, "Noted")) return false;
     if (!get->is_untold && !say(rank, rank->far, get->noted, &time) && PyErr_Occurred()) return false;
     if (!read->into) return true;
