@@ -64,7 +64,7 @@ In large runs with packets, a wait is therefore named up to 1.5 s later, and a g
 | Step, ms | 106, 92, 93 | 115, 108, 116 |
 | Ranks' processor time, ms | 2086, 1916, 1961 | 1506, 1336, 1401 |
 
-A run of 150 steps took 103 ms a step. **So this case is still about a fifth slower than before the plans**, although the ranks work less. About 270 puts a step wait for credit.
+A run of 150 steps took 103 ms a step. **So this case was still about a fifth slower than before the plans**, although the ranks worked less. [The cause was the folds](packets-on-large-nodes.md). About 270 puts a step wait for credit.
 That is not all of it: with `max_behind = 64` for the viewer, the step took 100 and 104, against 107 and 109. No broker's main thread was busy for more than 27% of the time.
 Bundles took 69 in one run, so with 30 ranks on a core the planner is right to choose them.
 
@@ -135,6 +135,5 @@ The prototype's other trials, on the quarter job or the critical path, in ms:
 
 ## Left to Python
 
-- `put(wait=False)`, and the call after it while that put is in flight. A native get could finish such a put, since far's answers come in order.
-- A put that waits for credit, fields with `valid`, and packets of 300 kB or more. At that size the kernels outweigh Python.
+- Fields with `valid`. Puts that do not wait, waits for credit and long packets have [since moved to C](puts-in-flight.md).
 - Merges, `between`, months, frames that are built ahead, and lanes that share a connection.

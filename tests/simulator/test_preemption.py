@@ -244,7 +244,7 @@ def test_a_read_in_place_is_finished_though_near_drops_the_rank():
     def listed(peer, *arguments, real=Peer.__init__):
         real(peer, *arguments), peers.append(peer)
 
-    scenario, peers = one_way(air={"delivery": "bundled"}, steps=12, timeouts=(None,)), []
+    scenario, peers = one_way(air={"delivery": "bundled"}, steps=24, timeouts=(None,)), []
     with patch.object(Peer, "__init__", listed):
         at_each_point(scenario, reach, BUILD, is_dropped)
 
