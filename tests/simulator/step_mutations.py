@@ -90,11 +90,16 @@ def commit_trusts_a_dead_holder(real, channel):
 
 
 @around(Output, "begin")
-def packets_go_before_the_commit(real, output, time, fields):
+def _packets_go_at_once(real, output, time, fields):
     call = real(output, time, fields)
     output._sender.send(output._packets, True)
     output._packets = []
     return call
+
+
+def packets_go_before_the_commit(monkeypatch):
+    no_usual_puts(monkeypatch)
+    _packets_go_at_once(monkeypatch)
 
 
 @around(BundleServer, "hide")

@@ -24,9 +24,11 @@ def test_random_faults_leave_every_read_on_record(first):
     assert sum(tracing.simulate(seed).horizons.audits for seed in range(first, first + 10))
 
 
-def through_a_power_cut(lost_reads):
+def through_a_power_cut(lost_reads, **settings):
     """The ocean comes back with other values, after both readers have read what it loses."""
-    scenario = one_way({"checkpoint_every": 20}, traces=True, ahead=4, steps=24, differing=True)
+    scenario = one_way(
+        {"checkpoint_every": 20}, traces=True, ahead=4, steps=24, differing=True, **settings
+    )
     tracing.give(scenario, "air", lost_reads), tracing.give(scenario, "archive", lost_reads)
 
     def script(world):
@@ -98,7 +100,6 @@ def no_marks(real, *_):
         ([one_disk], "accept", "untraced"),
         ([published_at_once], "prevent", "refused"),
         ([native_gets_wait_for_no_disk], "fail", "untraced"),
-        ([native_gets_prevent_nothing], "prevent", "refused"),
         ([no_marks], "accept", "repeats"),
         ([no_marks], "prevent", "repeats"),
     ],
@@ -108,6 +109,15 @@ def test_the_referee_finds_a_missing_rule(monkeypatch, mutations, lost_reads, br
         mutation(monkeypatch)
     with pytest.raises(Breach, match=f"^{breach}"):
         through_a_power_cut(lost_reads)
+
+
+def test_native_gets_prevent_a_loss_by_themselves(monkeypatch):
+    """All the air's calls are native here, since one get by Python would have the puts synced."""
+    native = {"waits": (True,), "timeouts": (None,)}
+    assert not through_a_power_cut("prevent", **native).refusals
+    native_gets_prevent_nothing(monkeypatch)
+    with pytest.raises(Breach, match=r"^refused"):
+        through_a_power_cut("prevent", **native)
 
 
 @pytest.mark.parametrize("reader", [{"checkpoint_every": 1000}, {}], ids=["checkpoints", "accept"])
