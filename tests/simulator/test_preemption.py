@@ -78,10 +78,12 @@ def its_machine_dies(world, rank):
 
 
 def in_a_commit(meanwhile, **settings):
-    def reach(world):
-        return after(world, OCEAN, "put", 2)
+    """By then the air has dialled its lane, which Python serves."""
 
-    return at_each_point(one_way(steps=6, **settings), reach, COMMIT, meanwhile)
+    def reach(world):
+        return after(world, OCEAN, "put", 5)
+
+    return at_each_point(one_way(steps=9, **settings), reach, COMMIT, meanwhile)
 
 
 @pytest.fixture(params=["native", "general"])
