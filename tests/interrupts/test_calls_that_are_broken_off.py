@@ -21,7 +21,13 @@ from gridlink.wire.channel import Channel
 from gridlink.wire.report import Failure
 from gridlink.wire.shared_memory import SharedMemory
 from tests.harness import wait_until
-from tests.support.interrupts import after_the_read_is_noted, raising, signalling, striking
+from tests.support.interrupts import (
+    after_the_read_is_noted,
+    call_in_python,
+    raising,
+    signalling,
+    striking,
+)
 from tests.support.stories import (
     GRID,
     INDEX,
@@ -381,6 +387,7 @@ def test_a_handler_s_value_error_is_not_taken_for_torn_rows(story):
 
 def test_a_refused_put_that_an_interrupt_has_sent_again_holds_no_other_up(linked):
     _, ocean, _ = linked
+    call_in_python(ocean)
     with ocean._lock:
         ocean.put("out", 20, {"x": values(20)}, wait=False)
         ocean._outputs["out"].pending.failure = Failure("ConfigError", "as before the interrupt")

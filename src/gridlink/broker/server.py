@@ -186,7 +186,7 @@ class Server:
         self.poller.add_bell(self.courier.bell.descriptor)
         threading.Thread(target=self.courier.run, name="courier", daemon=True).start()
         self._planning_cores = min(8, int(card.cores))  # More would mostly add memory.
-        sizes = {"compute": cores, "fold": min(2, cores), "plan": 2, "disk": 4, "store": 2}
+        sizes = {"compute": cores, "fold": cores, "plan": 2, "disk": 4, "store": 2}
         map_index.look_in(folder.path)
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run, card.heir)
