@@ -80,3 +80,13 @@ def test_a_file_system_with_no_room_for_puts_is_named(tmp_path):
 
 def test_outside_a_job_it_says_where_to_run():
     assert "salloc" in cli("doctor").stderr
+
+
+@pytest.mark.parametrize(("nodes", "is_short"), [(2, False), (960, False), (1000, True)])
+def test_a_table_of_neighbours_that_is_too_small_is_named(tmp_path, monkeypatch, nodes, is_short):
+    monkeypatch.setattr(doctor, "_NEIGHBOUR_LIMIT", limit := tmp_path / "gc_thresh3")
+    assert not [*doctor._neighbours(nodes)]
+    limit.write_text("1024\n")
+    (finding,) = doctor._neighbours(nodes)
+    assert "room for a job of 960 nodes" in finding.text
+    assert ("gc_thresh3 to 2000" in finding.change) == bool(finding.change) == is_short

@@ -31,6 +31,9 @@ _PORT_SECONDS = 10.0
 _MPI_SECONDS = 60.0
 _SLOW_SYNC, _SLOW_WRITE = 0.5, 0.1
 _MEMORY = 32 << 20
+_NEIGHBOUR_LIMIT = Path("/proc/sys/net/ipv4/neigh/default/gc_thresh3")
+_OTHER_NEIGHBOURS = 64
+"""Entries for what is no node of the job, such as file servers."""
 _WORLD = r"""
 #include <mpi.h>
 #include <stdio.h>
@@ -241,8 +244,18 @@ def _limits(files: int) -> Finding:
     return Finding("limits", "Open files, file size and address space suffice.")
 
 
+def _neighbours(nodes: int) -> Iterator[Finding]:
+    """The first node talks to all the others. Linux drops packets to those that do not fit."""
+    with suppress(OSError):  # A container does not show the limit.
+        most = int(_NEIGHBOUR_LIMIT.read_text()) - _OTHER_NEIGHBOURS
+        text = f"The ARP table of {socket.gethostname()} has room for a job of {most:,} nodes."
+        change = f"Ask your site to raise net.ipv4.neigh.default.gc_thresh3 to {2 * nodes}."
+        yield Finding("neighbours", text, change if nodes > most else "", -most)
+
+
 if __name__ == "__main__":
     path, first_node, seed_port, open_files = sys.argv[1:]
     port_finding = _port(first_node, int(seed_port))
-    for each in port_finding, *_disk(RunFolder(path)), _shared_memory(), _limits(int(open_files)):
+    findings = port_finding, *_disk(RunFolder(path)), _shared_memory(), _limits(int(open_files))
+    for each in *findings, *_neighbours(int(os.environ["SLURM_NTASKS"])):
         print(msgspec.json.encode(each).decode())
