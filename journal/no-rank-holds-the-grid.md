@@ -84,6 +84,9 @@ The search of an HDF5 file's heaps, 8 MB at each opening, is now made once for e
 | A node's memory at the end; its broker's peak | 5.3 GB; 5.1 GB |
 | An archiver rank's peak, for 2.25 million cells of its own | 1.4 GB. By the slope above, 0.7.0 would take 13 |
 
+With 128 ranks a model and 40 steps, once, at a load of 60 to 130: the brokers started in 7.9 s, the joins took 11.0 and the first frames 2.2. The fuller node's peak was 11.1 GB, without the pages of
+files, and its broker's 5.5. The first file came 52 s after the joins.
+
 ## The miss: the first reader of a grid file
 
 One rank, in a run's first job, still takes 187 bytes a cell: 3.4 GB at 18 million, which fits the node. The grid itself is 80 of them.

@@ -21,3 +21,18 @@ Only a shard with several inputs between the same grids keeps anything, for 30 s
 
 Now a pole's sources enter the tree only as often as neighbours are wanted, and its targets ask once. A cell on the pole finds itself by a second tree, of centroids. Any other large tie is asked about in portions.
 That takes 92 MB and 1.7 s, as the same grid does off the pole. For 100 pairs of grids, the weights have 0.7.0's bits.
+
+## The serial part of a large node's plan
+
+One broker plans for all of a node's ranks, on up to eight cores. The figure is the time that more cores do not shorten, for a million polygons and 128 ranks. The aim is 1.5 µs a cell, as in YAC.
+The plan has the same bytes before and after.
+
+| The planning thread's own time, µs a cell | Before | After |
+| --- | --- | --- |
+| Each rank's inbox and tables, now side by side | 0.66 | 0.08 |
+| The test for rounded corners, now in batches | 0.31 | Under 0.04 |
+| Merging the ranks' cells, with no needless padding and an array to a thread | 0.34 | About 0.1 |
+| The whole query, answer and plan | 2.5 | 1.2 |
+
+That is one run each, on a busy host. It leaves out the footprint, and the copies that encode, send and load a plan of 103 MB. A whole broker's serial time was 4.3–4.5 µs before this change, with 32 ranks,
+and was not measured after it. So about 3 µs remain, and **the aim is missed**. The rest is a dozen passes of 0.05–0.15 µs each. Planning each rank as a tile would share those out too, but lanes are chosen for a whole shard, and tiles are only spliced for bundles.
