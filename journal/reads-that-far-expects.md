@@ -6,7 +6,7 @@ wake-ups of far's thread, and two calls for far's Python to take in. With 30 ran
 The confirmation does three things. It stops an earlier life, it puts the read on far's record in case near's machine is lost, and it keeps the read within its horizon.
 
 **Decision.** A native put does all three for the gets that follow it. Just before its piece it sends `ExpectReads`, with the next read of each input
-that is due by the next put. Far's answer to the put shows that far has that message too. Those gets then send nothing. [Rule 8](../protocol/README.md#gets-release-and-credit) has the details.
+that is due by the next put. Far's answer to the put shows that far has that message too. Those gets then await no answer, and only tell far of their notes. [Rule 8](../protocol/README.md#gets-release-and-credit) has the details.
 
 ## Options
 
@@ -14,7 +14,8 @@ that is due by the next put. Far's answer to the put shows that far has that mes
 | --- | --- |
 | The prototype's *fence*: a get says nothing to far, up to its horizon | Five checks of `get.m` fail after a failover. Marks would reach to the horizon, so a lost machine would mark up to 64 reads that were never made. A reader without checkpoints would be offered reads that near had released |
 | Send the `ConfirmLife` early, with the put | It counts as asking, so far would let the last read go. A model that restarts at its last get could not repeat it |
-| Hold each `Noted` back until the next put | Three messages for far's Python in place of one, and a note does not show that its get has returned |
+| Let each `Noted` announce the next read | A note does not show that its get has returned, and a model that computes for long would always have a read in doubt |
+| Expected gets send no `Noted` either | Built first, and undone. If near is lost before its next tick, far lacks that read. A consumer whose threads cannot run then holds its producer for ever. `credit.m` had this as `cursor_rides`. I had counted on the progress thread, and the simulator's case passed only because its seed drew `wait=False` |
 | Let far infer the reads from the put's time | No message at all, but it guesses the model's order of calls |
 | **Name the reads in one message before the put** | Built. Far is never more than one read behind, as before, so `next_time` and the marks keep their promises |
 
@@ -30,13 +31,12 @@ This is the protocol's only use of clocks for safety. A machine whose clock stan
 
 ## What it costs
 
-- If a machine is lost between a put and the gets after it, those reads are marked `repeated` though they had not begun. Before, only a get under way was.
-- Far hears that the read was made at near's next tick, at the next put, or when Python next serves a call. If near alone dies before any of those, the rank's progress thread tells the new holders.
+If a machine is lost between a put and the gets after it, those reads are marked `repeated` though they had not begun. Before, only a get under way was.
 
 ## Checked
 
 `get.m` holds with expected reads in its three configurations without syncs, and five variants fail. `tests/simulator/test_expected_reads.py` drives the C code through a lost machine, a zombie that hears no news,
-and a horizon that is not renewed, each also without its rule.
+and a horizon that is not renewed, each also without its rule. A fourth case freezes the consumer and takes its near holder.
 
 ## What it gains
 

@@ -236,7 +236,7 @@ ruleset l: Life do alias r: rank[l]; w: words[l] do
     end_call(l);
   end;
 
-  -- The put's answer shows that far has this. It need not hear of the read's note.
+  -- The put's answer shows that far has this.
   rule "a put tells far to expect the next read"
     !SYNCED & r.has_read & r.get = NOT_BEGUN & r.next < READS & r.has_segment & r.carrier = SAVED
     & r.phase = ATTACHED & (far.attached = l | granted = l)

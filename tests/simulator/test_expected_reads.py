@@ -15,7 +15,17 @@ from tests.simulator import faults, tracing
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.mutations import around
 from tests.simulator.scenario import INPUT
-from tests.simulator.scripting import AIR, after, expect, holding, one_way, play
+from tests.simulator.scripting import (
+    AIR,
+    OCEAN,
+    after,
+    after_each,
+    expect,
+    far_holder,
+    holding,
+    one_way,
+    play,
+)
 
 READ = 8
 
@@ -37,15 +47,11 @@ def sent_by_the_air(world):
     return sent
 
 
-def is_unannounced(sent, read):
-    return not any(type(each) in (m.ConfirmLife, m.Noted) and each.time == read for each in sent)
-
-
 def its_machine_is_lost_just_after_a_get(world):
     sent = sent_by_the_air(world)
-    with holding(world, m.Receipts):
+    with holding(world, m.Receipts), holding(world, m.Noted, lambda _, noted: noted.time == READ):
         air = after(world, AIR, "get", READ, pause=True)
-        assert is_unannounced(sent, READ)
+        assert not any(type(each) is m.ConfirmLife and each.time == READ for each in sent)
         faults.destroy_broker(world, "b4")
         faults.crash_rank(world, AIR, 0)
     expect(lambda: not air.alive)
@@ -69,6 +75,24 @@ def test_a_read_that_only_the_lost_machine_knew_of_comes_again_with_its_mark(mut
     mutation(monkeypatch)
     with pytest.raises(Breach, match=r"^repeats"):
         play(steady(), its_machine_is_lost_just_after_a_get)
+
+
+def test_a_frozen_consumer_holds_no_producer_for_an_expected_read_once_its_near_is_lost():
+    def story(world):
+        sent = sent_by_the_air(world)
+        with holding(world, m.Receipts):
+            ocean, air = after_each(world, (OCEAN, "put", READ), (AIR, "get", READ), pause=True)
+            assert not any(type(each) is m.ConfirmLife and each.time == READ for each in sent)
+            sleep(0.01)
+            faults.destroy_broker(world, "b4")
+            sleep(3)
+        faults.destroy_broker(world, far_holder(world))  # Its credit is worked out anew.
+        sleep(3)
+        ocean.resume()
+        after(world, OCEAN, "put", READ + 1)
+        air.resume()
+
+    play(steady(air={"delivery": "bundled", "max_behind": 1}, brokers=7), story)
 
 
 @around(FarHolder, "_expected_elsewhere_for")

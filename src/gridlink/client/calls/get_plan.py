@@ -115,13 +115,13 @@ class GetPlan(_calls.Get):
         if flow.awaited[0] != self.awaited:
             flow.awaited = self.awaited, self.began
         if self.time != cursor.next:
-            cursor.passed_natively(self.time, self.is_untold)
+            cursor.passed_natively(self.time)
             self._source.passed(self.time - self.every)
         if self.unreturned >= 0:
             handover = Handover()
             handover.begin(flow.cursors, self._turns.handovers)
             handover.time, handover.broken_off = self.unreturned, True
-        self.unreturned, self.is_used, self.is_untold = -1, False, False
+        self.unreturned, self.is_used = -1, False
 
     def take_buffer(self) -> FrameBuffer:
         with signals.held:

@@ -239,14 +239,12 @@ class ReadCursor:
         self.noted_in, self._noted.time = segment, time
         session.tell_noted(self._noted)
 
-    def passed_natively(self, unread: int, is_untold: bool) -> None:
-        """A plan has noted the reads before this one. Far may have only expected the last."""
+    def passed_natively(self, unread: int) -> None:
+        """A plan has noted the reads before this one, and has told the holders."""
         assert self.noted_in is not None
         self.next, self.carrier, self._unseen = unread, None, False
         self._noted.time = unread - self._every
         self.receipt = self.noted_in.words, self.word + RETURNED, unread
-        if is_untold:
-            self._session.tell_noted(self._noted)
 
     def heed_alarm(self) -> None:
         """Near hears of the last note only if it has asked to, and once nothing is pinned."""

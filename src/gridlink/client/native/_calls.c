@@ -102,7 +102,7 @@ static PyTypeObject GetType = {
          F(frame_state), F(fraction_of), F(time), F(every), F(note_word), F(receipt_word), F(alarm_word), F(lines),
          F(width), F(tag_in_line), F(window_first), F(window_last), F(unreturned), F(awaited), F(patience), F(began),
          F(own_words), F(arrived_word), F(arrival_alarm_word), F(secured_word), F(awaits_disks),
-         F(is_used), F(builds_in_place), F(label), F(expected), F(is_untold)),
+         F(is_used), F(builds_in_place), F(label), F(expected)),
     .tp_as_mapping = &(PyMappingMethods){.mp_subscript = (binaryfunc)native_get},
 };
 #undef Self

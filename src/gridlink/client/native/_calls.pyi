@@ -194,8 +194,6 @@ class Get:
     """The last read that it has tried, and when."""
     expected: int
     """The last read that far was told to expect since the plans were granted, or -1."""
-    is_untold: bool
-    """Far expected the last read, and has not heard that it was made."""
     unreturned: int
     """The time of a read that is noted and has no receipt, or -1."""
     def __getitem__(self, call: tuple[Any, Any, Any, Any], /) -> Frame | None: ...

@@ -17,8 +17,7 @@ typedef struct {
     PyObject *own_words; /* the segment's */
     Number arrived_word, arrival_alarm_word, secured_word;
     double patience, began, expected_until;
-    char awaits_disks, is_used, builds_in_place, is_untold;
-    bool may_be_silent; /* A model whose puts do not wait is about to compute, so its next put would tell far late. */
+    char awaits_disks, is_used, builds_in_place;
 } Get;
 
 /* One read in the making. */
@@ -57,8 +56,7 @@ static bool expect_reads(const Put *put) {
     if (!head || !queue(rank->far, head, NULL)) return false;
     const double ends = now(rank) + rank->expected_for;
     for (Get **each = due, *get; each < due + count && (get = *each); each++)
-        get->expected = get->time, get->expected_by = put->ticket, get->expected_until = ends, get->is_untold = false,
-        get->may_be_silent = put->receipt == Py_None;
+        get->expected = get->time, get->expected_by = put->ticket, get->expected_until = ends;
     return true;
 }
 
@@ -320,9 +318,9 @@ static bool note(Get *get, Read *read, PyObject *deliver) {
     Rank *rank = get->rank;
     const Number time = get->time;
     if (!swap_word(word_at(rank, get->note_word), time, time + get->every)) return false;
-    get->is_untold = read->is_expected && get->may_be_silent, get->unreturned = time, get->time += get->every;
+    get->unreturned = time, get->time += get->every;
     if (!use_packets(get, read) || !MAY_STOP(rank, reading, "Noted")) return false;
-    if (!get->is_untold && !say(rank, rank->far, get->noted, &time) && PyErr_Occurred()) return false;
+    if (!say(rank, rank->far, get->noted, &time) && PyErr_Occurred()) return false;
     if (!read->into) return true;
     if (!MAY_STOP(rank, building, "frame in place") || !(read->frame = build_frame(get, read)) || !MAY_STOP(rank, reading, "pin")) return false;
     if (load_word(word_at(rank, rank->pinned_word)) < 0) return false; /* Near has given this rank up, and spared nothing. */
