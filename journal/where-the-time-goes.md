@@ -292,3 +292,31 @@ Long puts are now native on slow links, a get after a put has no round trip, and
 | Question | Machines |
 | --- | --- |
 | Does Halvard's exchange take at most 0.8 of 0.7.0's time where each machine has its own link, outside a job and inside one? If not, what do the links allow? | 16 |
+
+**The answer is yes in a job, and not shown outside one.** The 16 machines had one core each, and ran 256 model ranks with the archiver and the viewer. The models had a checkpoint every 12 steps. Each run made 48 exchanges
+(`benchmarks.scale demo --one-job --exchanges 48 --rounds 3`), in turns with 0.7.0, which went first. Each checked 571 million values, and none was wrong.
+
+| ms, in each run | In a job: 0.7.0 | Now | Outside a job: 0.7.0 | Now |
+| --- | --- | --- | --- | --- |
+| **The exchange, p50** | 385, 372, 504 | 138, 222, 356 | 186, 157, 399 | 106, 216, 387 |
+| **Over 0.7.0's, in each pair** | | **0.36, 0.60, 0.71** | | **0.57, 1.37, 0.97** |
+| The ratio of the medians | | 0.58 | | 1.16 |
+| The exchange, p99 | 1,900, 1,067, 1,006 | 630, 850, 646 | 374, 319, 1,060 | 357, 680, 989 |
+| One rank's exchange, p50 | 209, 210, 224 | 71, 89, 116 | 104, 98, 139 | 58, 57, 128 |
+| The median machine's | | | 121, 110, 178 | 67, 67, 172 |
+| A step with a checkpoint | 464, 599, 755 | 366, 625, 506 | 313, 315, 715 | 326, 534, 636 |
+| Processor time of all ranks' calls | 648, 671, 654 | 330, 329, 387 | 534, 547, 580 | 327, 341, 398 |
+| Of all brokers | 1,651, 1,656, 1,662 | 545, 567, 655 | 553, 512, 657 | 391, 472, 613 |
+
+The runs in a job had the first form of [expected reads](reads-that-far-expects.md), and logs of puts without bases. Those outside had the form that was kept.
+
+**The links' roofline.** Bare sockets ran between the two sets. Each machine sent 6.9 MB to another, which is an ocean machine's second copy. The usual machine took 66 ms, and the slowest of each turn 219 ms (p50).
+A round trip took 1.3 ms.
+
+- In the first two runs outside a job, the median machine's exchange took 67 ms. So it is at that roofline, and at 0.55 and 0.61 of 0.7.0's.
+- An exchange ends with its slowest machine, and there the bare copy alone takes more than 0.7.0's quiet runs did. During these runs the hosts took between 3 and 31% of the time that a machine wanted.
+- In the run of 216 ms, one machine was last in 45 of 48 exchanges, and no other's median was over 89 ms. It was one of those that lost about 30%, and it also has the viewer and ice ranks. It was last in 36 of 48 in 0.7.0's third run too.
+  Steal was counted only over all six runs, so it is the likely cause of that run, and not a proven one.
+- In the third pair about half of the machines were slow, under both releases.
+
+Machines with cores of their own are needed to settle the case outside a job. What could lower the roofline itself is a shorter second copy, or [sending rows before it](rows-before-their-piece.md).

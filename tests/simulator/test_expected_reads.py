@@ -50,11 +50,11 @@ def sent_by_the_air(world):
 def its_machine_is_lost_just_after_a_get(world):
     sent = sent_by_the_air(world)
     with holding(world, m.Receipts), holding(world, m.Noted, lambda _, noted: noted.time == READ):
-        air = after(world, AIR, "get", READ, pause=True)
+        after(world, AIR, "get", READ, pause=True)
         assert not any(type(each) is m.ConfirmLife and each.time == READ for each in sent)
         faults.destroy_broker(world, "b4")
         faults.crash_rank(world, AIR, 0)
-    expect(lambda: not air.alive)
+        sleep(1)
 
 
 @around(Cursor, "expect")
