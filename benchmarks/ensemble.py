@@ -38,7 +38,7 @@ def run_file(options: argparse.Namespace, members: int) -> str:
     command = f"{shlex.quote(sys.executable)} -m benchmarks.ensemble --rows {options.rows} --rank"
     common = f"command = {json.dumps(command)}\ncwd = {json.dumps(os.getcwd())}\n"
     memory = 'storage = { recover = "together", durability = "memory" }\n'
-    common += 'checkpoint_every = "1000d"\n'
+    common += 'checkpoint_every = "1000d"\n' * (not options.synced)  # None is due.
     puts = f"outputs.out = {{ every = {HOUR}, fields = {json.dumps(FIELDS)} }}\n"
     member = f"per_member = true\nranks = {options.ranks // 2}\n{common}{puts}"
     return f"""
@@ -158,7 +158,9 @@ def measure(options: argparse.Namespace, members: int) -> dict[str, float]:
                 if job.returncode is not None:
                     sys.exit(f"FAILED: the job ended early, with the status {job.returncode}")
                 brokers = processes(RunFolder(folder / "run")).values()
-                return time.monotonic(), sum(sum(each.cpu_times()[:2]) for each in brokers)
+                used, now = sum(sum(each.cpu_times()[:2]) for each in brokers), time.monotonic()
+                print(f"{stage} at {now - began:.0f} s, brokers' {used:.0f} s", file=sys.stderr)
+                return now, used
 
             try:
                 ready_at, before = reach("ready")

@@ -77,6 +77,9 @@ OTHERS = {
     f"combining {TINY}": ("merged / parts",),
     f"compare overhead --runs 1 --steps 2 {SMALL_DEMO}": ("overhead: brokers' processor",),
     "disk --steps 20 --checkpoint 5": ("checkpoint ms",),
+    "ensemble --members 3 --ranks 2 --rows 8 --steps 48": (
+        r'"members": 3,.*share": (1|0.\d*[1-9])',
+    ),
     "failover --fault killed --fraction 0.1 --step-seconds 0.2 --gap 40": ("then its partner",),
     "idle --seconds 0.1": ("coordinator +broker", "etcd", "taskset"),
     "large_node --ranks 2 --cells 2000 --whole 220000 --steps 2 --budget --maps --archivers 2": (
@@ -161,8 +164,3 @@ def test_an_exchange_lasts_from_the_first_start_to_the_last_end():
 def test_a_wrong_value_fails_a_benchmark():
     with pytest.raises(SystemExit, match="1 values were wrong"):
         Result.of("test", Workload(), np.zeros((1, WARM_UP + 1, 2)), 1).show(as_json=True)
-
-
-def test_a_tiny_ensemble_has_no_wrong_value_and_its_members_calls_are_native():
-    *_, together, _ = printed_by("ensemble --members 3 --ranks 2 --rows 8 --steps 48").splitlines()
-    assert json.loads(together)["native_share"] > 0
