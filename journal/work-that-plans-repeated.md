@@ -34,5 +34,5 @@ The plan has the same bytes before and after.
 | Merging the ranks' cells, with no needless padding and an array to a thread | 0.34 | About 0.1 |
 | The whole query, answer and plan | 2.5 | 1.2 |
 
-That is one run each, on a busy host. It leaves out the footprint, and the copies that encode, send and load a plan of 103 MB. A whole broker's serial time was 4.3–4.5 µs before this change, with 32 ranks,
-and was not measured after it. So about 3 µs remain, and **the aim is missed**. The rest is a dozen passes of 0.05–0.15 µs each. Planning each rank as a tile would share those out too, but lanes are chosen for a whole shard, and tiles are only spliced for bundles.
+That is one run each, on a busy host. It leaves out the footprint, and the copies that encode, send and load a plan of 103 MB. A whole broker's serial time, with 32 ranks, was 4.3 and 4.5 µs before and 3.4 after.
+0.7.0's was 8–9, with 128 ranks. **The aim is missed.** The rest is a dozen passes of 0.05–0.15 µs each. Planning each rank as a tile would share those out too, but lanes are chosen for a whole shard, and tiles are only spliced for bundles.
