@@ -124,10 +124,10 @@ import gridlink
 
 put = gridlink.Link.put
 
-def spoiled(link, name, t, fields):
+def spoiled(link, name, t, fields, wait):
     if (name, t) == ("winds", 3600):
         fields["f5"] *= 1 + 1e-9
-    return put(link, name, t, fields)
+    return put(link, name, t, fields, wait)
 
 gridlink.Link.put = spoiled
 """
