@@ -4,23 +4,24 @@ A disk that fills could hold the very put that leads to the checkpoint that free
 of one machine are taken to share a disk.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 
 from gridlink.cluster.membership import Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.coupling import Coupling
-from gridlink.config.cuts import most_cuts
 from gridlink.plan.summary import worst_disk
 
 
 def worst_by_shard(
     view: ClusterMetadata, producers: Iterable[str], readers: Collection[Coupling]
 ) -> Counter[str]:
-    worst, cuts = Counter[str](), most_cuts(view.spec)
+    worst, cuts = Counter[str](), view.most_cuts
+    by_producer = defaultdict[str, list[Coupling]](list)
+    for coupling in readers:
+        by_producer[coupling.producer].append(coupling)
     for name in producers:
-        spec, ranks = view.specs[name], view.components[name].shards
-        fed = [coupling for coupling in readers if coupling.producer == name]
+        spec, ranks, fed = view.specs[name], view.components[name].shards, by_producer[name]
         for shard, footprint in view.footprints.get(name, {}).items() if spec.outputs else ():
             sizes, placement = footprint.piece_bytes, view.placements.get(shard)
             logs_puts = placement is not None and placement.logs_puts
