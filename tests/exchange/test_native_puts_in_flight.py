@@ -51,8 +51,9 @@ def until_one_begins_natively(ocean, air, cells=INDEX, lag=0):
 def test_a_put_is_saved_and_read_while_its_model_makes_no_call(story, delivery, tls, lag):
     _, ocean, air = linked(story, table("network", tls=tls), LONG, delivery=delivery, lag=lag)
     cells = np.asarray(LONG.index)
-    for _ in range(3):
+    for python_call in int, lambda: ocean.explain(""), int:
         t, receipt = until_one_begins_natively(ocean, air, cells, lag)
+        python_call()  # Python then adopts the put.
         check(air.get("ocean", t + lag, PATIENCE), t, cells)
         receipt.wait()
         assert ocean.next_time("out") == t + 10

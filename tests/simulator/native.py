@@ -36,7 +36,7 @@ class NativeEnd:
         """What C has queued, and the rest of a frame that it has begun to read."""
 
     def native_sending(self):
-        return -1, self._parts, self._flush_parts
+        return -1, self._parts, self.flush
 
     def ciphers(self):
         return []
@@ -45,13 +45,13 @@ class NativeEnd:
         frames, self.begun = data + self.begun, b""
         return _messages(frames)
 
-    def _flush_parts(self):
+    def take_parts(self):
+        """A real channel has one list for C and Python, so either's flush sends both's frames."""
         while self._parts:
             head = self._parts.pop(0)
             _, size, digest = _HEADER.unpack_from(head)
             body = Body(self._parts.pop(0), digest) if size else None
             self.queue(_decode(head[_HEADER.size :]), body)
-        return self.flush()
 
 
 class NativeSystem:

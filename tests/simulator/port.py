@@ -53,6 +53,7 @@ class Channel(NativeEnd):
         self.unsent.append((copy(message), body))
 
     def flush(self):
+        self.take_parts()
         if self.end.local and not self.end.other.open:
             raise BrokenPipeError
         while self.unsent and self.writable:

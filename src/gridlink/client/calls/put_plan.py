@@ -17,6 +17,8 @@ from gridlink.wire import messages as m
 
 _MOST_ROWS = 256
 """Sets of rows in one put. C writes its message on the stack."""
+LEAST_KEPT = 128 << 10
+"""A shorter piece takes no longer to send than the progress thread takes to wake."""
 _PATIENCE_FOR_CREDIT = 0.5
 """Python asks anew after that, and hears why the put is held."""
 
@@ -67,7 +69,7 @@ class PutPlan(_calls.Put):
         self.period, self.until, self.credit_word = flow.period, flow.end, flow.credit_word
         self.patience, self.patience_for_credit = USUAL_WAIT + LATE, _PATIENCE_FOR_CREDIT
         self.receipt = self.kept = None
-        self.least_kept = SEND_FROM_FILE if may_keep else m.ANY
+        self.least_kept = LEAST_KEPT if may_keep else m.ANY
 
         self.write = _apply.write
         self.names, self.program, self.form = flow.writer.arguments
