@@ -148,7 +148,7 @@ This does not count writeback. A file that is removed within half a minute may n
 
 | | |
 | --- | --- |
-| The model | It holds for two steps and two losses, in 646,000 states, and for three steps and one loss, in about 19 million. All twelve variants are caught |
+| The model | It holds for two steps and two losses, in 646,000 states, and for three steps and one loss, in 6.3 million. Its variants are all caught |
 | Random seeds | `python -m tests.simulator --job` puts any kind of run in a job, and drives the C writer's steps. The referee then counts a copy only once it is written, and lets one machine's crash take no put and refuse no reader |
 | `tests/simulator/test_put_logs.py`, `test_aborted_holders.py` | Each holder's crash, stall and failed write, for first and native puts. A stall of all disks, the bound, a stop, the wait for an absent holder, and both holders' deaths |
 | `tests/wire/test_put_writer.py` | The real thread on real files: order, failures, a takeover, torn files and reuse |
@@ -163,6 +163,18 @@ Two Slurm tests lose both holders' machines, which is the promise that this desi
 **The question for separate machines:** does a put survive when one kernel truly loses its cache, and every process on the other machines is then killed?
 On one machine, a loop device only acts that out, and all holders share one kernel's writeback.
 
+`tests.chaos.judge --job --gauge --durability memory` ran 17 ranks on five virtual machines of two cores, each with its own disk, at 43f5a5a7.
+Three of the models do not restart to the same bits. A cut dropped whatever its machine had not synced. `python -m tests.chaos.rehearsal DIR --job` does the like in namespaces.
+
+| Fault | Times | Result |
+| --- | --- | --- |
+| All are frozen, one machine loses power, and all other processes are killed. The freeze keeps a failover from syncing anything | Each machine once | No acknowledged put was lost, and no reader was refused |
+| The same with no freeze, and the kill within 0.2 s of the cut's end | Twice | The same |
+| All five lose power | Twice | 16 acknowledged puts were lost, so the cuts did drop the logs. The default reader got `DataLost` four times. No value was wrong |
+
+**Every promise held,** over 2,894 steps, 32,268 puts and 61,490 gets. The longest stall was 8.8 s. That commit had [bases](bases.md) and kept files, but still one writer for a shard.
+The folders were not shared, so this says nothing about a parallel file system.
+
 ## What went wrong on the way
 
 - **The first native form had no bound, and filled a disk.** The whole job with 29 ranks, on three overloaded cores, made files of 500 MB while its syncs lagged. Point 4 came from that.
@@ -170,12 +182,16 @@ On one machine, a loop device only acts that out, and all holders share one kern
 - **Removing a file at the next sync but one is unsound for direct puts.** Far may have written a put that near's sync lacks, and either disk may be the source. Files now go by near's count of what both disks have.
 - **Leaving synced puts out of the log lost their retries.** A retry that was no longer to be synced was answered while no disk had the put. A holder now counts such puts, and `next_time`'s query is synced. A reading found it, and no seed.
 - **A closed writer kept its callbacks, and so an ended epoch's pieces.** The simulator's check for leaks found it.
+- **The writer noticed an heir only by its file's mode,** which some file systems do not keep. It now looks its file up by name, which is still one call.
 - **A bad piece must not end a file.** A rank that has given a put up may change its slot while near copies it. The head has its own digest, so the reader steps over such a record.
 - **Readers went on five to nine reads early,** since their cursors on disk were as old as the last sync. One read is marked now. A reader with `lost_reads = "accept"` has no exact horizon, so it still repeats up to two dozen, all marked.
 
 ## What is left out
 
 - `put_logs.m` has one rank and one output. It has no totals, readers, writes other than puts, torn records, stalls, evictions or lost disks, and it takes a kill to flush every living kernel.
-- No parallel file system was tried. On NFS, each write is followed by `fstat`, which should send it to the server. That is safe, but may cost as much as a sync.
+- No parallel file system was tried. On NFS, each write is followed by `stat`, which should send it to the server. That is safe, but may cost as much as a sync.
   On Lustre and GPFS, a reader's lock should make a living writer's kernel flush. An eviction discards unsynced bytes before any write fails, and counts as that machine's crash.
+- A start after an unclean end holds all of a shard's logged pieces in memory until its epoch begins, spent ones too. Which of them are needed is known only once both holders' states have been compared.
+- After one failed write, a shard syncs its puts until its next epoch, though the disk may have room again. A disk that goes on failing loses the shard, which begins that epoch.
+- One random seed, `--first 7045 --unclean --job --harsh` near 43f5a5a7, kept one mean more than the plan counts, for a reader with checkpoints that was replaying after a cut of all machines. Its cause was not found.
 - ThreadSanitizer has not seen the writer.
