@@ -46,9 +46,10 @@ def test_a_severe_straggler_is_named_and_moves_before_its_next_checkpoint(caplog
 
 
 def test_a_mild_one_moves_just_after_a_checkpoint():
-    world = job(lambda world: slowed(world, 1.5 * STEP), steps=110, checkpoint_every=100)
+    """It has wasted `lost` by step 62, but what a restart would repeat only by about step 90."""
+    world = job(lambda world: slowed(world, 1.5 * STEP), steps=82, checkpoint_every=72)
     assert starts(world) == (0, 2, "m5")
-    assert world.began_at[world.ranks[OTHER]] == 100
+    assert world.began_at[world.ranks[OTHER]] == 72
 
 
 def test_with_no_spare_it_is_only_named():
