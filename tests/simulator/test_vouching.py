@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from gridlink.broker.exchange.route_sender import Availability
 from gridlink.broker.state.rank_state import RankState
+from gridlink.client.calls.put_plan import PutPlan
 from gridlink.client.net.vouching import Vouching
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
@@ -12,7 +13,16 @@ from tests.simulator import faults
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.mutations import around
 from tests.simulator.scenario import Scenario, component
-from tests.simulator.scripting import after, after_each, expect, holding, waiting_in_mpi
+from tests.simulator.scripting import (
+    AIR,
+    after,
+    after_each,
+    expect,
+    holding,
+    one_way,
+    play,
+    waiting_in_mpi,
+)
 from tests.simulator.world import World
 from tests.support.simulator.listening import listen
 from tests.support.simulator.subscriptions import coordinator
@@ -151,3 +161,25 @@ def test_a_run_without_restarts_says_nothing_of_an_edge():
         assert not heard
 
     World(scenario(), seed=0).play(script)
+
+
+def test_a_get_that_a_lost_machine_left_in_doubt_counts_as_repeated(monkeypatch):
+    """Its rows have been served, so it need not vouch for the put that followed it."""
+
+    @around(Vouching, "getting")
+    def note(real, vouching, time, is_repeat):
+        gets.append((time, is_repeat))
+        real(vouching, time, is_repeat)
+
+    def story(world):
+        with holding(world, m.Receipts):
+            after(world, AIR, "put", 4, pause=True)
+            faults.destroy_broker(world, "b4")
+            faults.crash_rank(world, AIR, 0)
+            sleep(1)
+
+    gets, air = [], {"ranks": 2, "delivery": "bundled"}
+    note(monkeypatch)
+    monkeypatch.setattr(PutPlan, "can_serve", staticmethod(lambda _: False))
+    play(one_way(air=air, resumes=("told",), waits=(True,)), story)
+    assert gets[0] == (3, True)

@@ -35,7 +35,7 @@ class ModelCursor(ReadCursor):
         unbegun = m.Joined(0, {}, {coupling.name: (first, first, first)}, False, False)
         super().__init__(session, coupling, unbegun, served.word, None)
         self._served, self._gets, self.early = served, coupling, served.early
-        self.offered = self.made_earlier = self.early
+        self.offered = self.served_earlier = self.early
         self.heed_offers()
         self.finished = served.finished
         self._told: PendingCall[m.Okay] | None = None

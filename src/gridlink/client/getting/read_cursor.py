@@ -52,9 +52,10 @@ class ReadCursor:
         self.early = joined.early.get(name, 0)
         """Earlier lives have made the `initial` file's reads before this."""
         self.may_be_past_early = name in joined.begun and bool(coupling.checkpoint_every)
-        self.made_earlier = self._unread if self._unread > first else self.early
-        """Earlier lives are known to have made the reads before this."""
-        self.offered = max(self.made_earlier, joined.offered.get(name, 0))
+        made = self._unread if self._unread > first else self.early
+        self.served_earlier = self._unread + self._every if name in joined.noted else made
+        """Earlier lives are known to have had the rows of the reads before this."""
+        self.offered = max(made, joined.offered.get(name, 0))
         """Earlier lives may have got the reads before this."""
         self._standing = self.offered
         """Those of them that no restart from a checkpoint has undone."""
