@@ -52,7 +52,10 @@ So the native get alone took the step from 146 ms to 76. I had expected that to 
 Gathering delays the ranks that come early. That buys nothing in a long step, so it is used only while an input's batches come within 0.25 s of each other.
 A rank that is idle, or that comes only after another's get has returned, would cost each read 40 ms. So after four waits in vain there is only one in 10 s.
 
-FINAL
+These figures are of a trial that always gathered, and had neither of those two bounds.
+
+The same trial ran in a job, with logs of puts that were still synced every dozen steps. Those syncs made it noisy. Medians of three were 159 ms (136–163) with a write
+whenever none is under way, 189 ms (152–192) with gathering, and 106 ms (83–180) with no write.
 
 ## A stuck disk
 
