@@ -63,7 +63,27 @@ Only records that match their digests count. A file under 1 MiB, or of pieces un
 | Bases in place of the sync | The step went from 174 ms to 65, 68 and 89. The last was the first run on a fresh machine, and took new pages from its host. Outside a job it was 53 and 60 |
 | Files of two steps, and the limit of 11 on a piece's age | At `--scale eighth`, the logs went from 2,330 MiB to 1,300 |
 | A spent file is written over under its old name | A rename, with its checks of the folder, took 0.75 ms of a broker's processor time. That was 30 ms for each step of the whole job |
-| A writer for each 32 ranks | With 128 ranks to a broker, one writer copied 55 MB in each step |
+| A writer for each 32 ranks | **No gain was shown.** With 128 ranks to a broker, four writers took 88, 96 and 101 ms, and one took 81 in a single run. The host held all four runs back |
+
+The writers stay because one would copy 55 MB in each step, for 9 ms or more on each holder, while a real node's other cores idle. That is an argument, and no measurement.
+`RANKS_A_WRITER` should be timed again on a quiet machine.
+
+## The result
+
+These runs were on a busy host, which held the processors back for 100 to 200 s in each round of five runs. The earlier ones, with bases alone, lost 1 to 39 s.
+
+| Case | Runs, ms | Must | |
+| --- | --- | --- | --- |
+| In a job, `accept` | 70, 71, 123 | 0.25 of 0.7.0's 422 | Met, at 0.17 |
+| | | YAC's 56 | **Missed,** at 1.26. The earlier runs gave 1.21 |
+| Outside a job, `accept` | 49, 59 | | |
+| In a job, 128 ranks to a broker | 88, 96, 101 | 1.1 of YAC's | **Missed,** at 1.7. One writer and one file of four steps, on a quiet host, gave 70 |
+| Outside a job, 128 ranks to a broker | 75 | | It was 54 on the quiet host |
+| In a job, the default `"fail"` | 177 | | |
+| In a job, a checkpoint every 48 steps | 630, with 2.31 bytes written for each byte put | 3.9 bytes | Met. The step waits for the one disk, which takes 424 MiB for each |
+| `exchange small` in a job, p50 | 6.4, 6.7, 6.8 | 0.15 of 0.7.0's 39 to 47 | 0.14 to 0.17, so not shown |
+
+0.7.0 and YAC were not timed in turns with these runs. Where the disks take less than is put, as in the run with checkpoints, puts must wait for them: past 40 steps of files they are synced.
 
 ## The roofline
 
@@ -72,6 +92,9 @@ A step puts 184 MiB, and the holders write 2.37 times that. On one thread, with 
 
 With all 32 cores at work they take about 300 ms, of which the ranks lose 110. The copies are probably bound by the memory then, but no counter was read.
 A profile of `--scale eighth` puts a seventh of the brokers' added time in the copy, a sixth in wakes, and a sixteenth in ext4's walk over its buffers. A quarter was in Python, before the renames went.
+
+So a job adds 12 to 20 ms to a step that takes 49 to 54 outside one, and the same writes with no bases at all gave 66. To reach 56, the copies must go, or the step outside a job must fall below 44.
+Two ways are untried. The rank could write near's copy while the piece is in its own cache. Far could land a piece in a mapping of its file, where the file system allows that safely.
 
 | Tried | Result |
 | --- | --- |
