@@ -1,6 +1,6 @@
 # Bugs
 
-Each note says how a bug showed, its cause, and its fix. [Known issues](../../README.md#known-issues) lists those that are open.
+Each note says how a bug showed, its cause, and its fix. [Known issues](../../docs/known-issues.md) lists those that are open.
 
 - [A branch told where components begin by an edit that it does not have](a-branch-told-restart-times-by-a-later-edit.md)
 - [A broker that was killed during the start ended the job](a-broker-killed-during-the-start-ended-the-job.md)

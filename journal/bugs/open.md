@@ -1,6 +1,6 @@
 # Open bugs that have no file of their own
 
-The [known issues](../../README.md#known-issues) list every open bug. What a fix has left is in that bug's file. The tests are in
+The [known issues](../../docs/known-issues.md) list every open bug. What a fix has left is in that bug's file. The tests are in
 [tests/known_issues/](../../tests/known_issues). All testers here were independent models.
 
 | Name | Found by | How it shows | Cause | Tried |

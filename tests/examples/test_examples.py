@@ -18,6 +18,7 @@ EXAMPLES = REPOSITORY / "examples"
     [
         *("tutorial.md", "regional.md", "record-and-replay.md", "from-oasis-or-yac.md"),
         *("levels.md", "stations.md", "logbook.md", "emulators.md", "nests.md", "ensembles.md"),
+        "concepts.md",
     ],
 )
 def test_a_page_does_what_it_says(page, tmp_path):
