@@ -4,7 +4,26 @@ Each entry records one design decision, measurement or check: the problem, the o
 guesses, and the choice. An entry tells of its own time, so later ones may have replaced it. [The manual](../README.md#documentation)
 describes today's system.
 
-[bugs/](bugs/README.md) has a note on each bug. [paths/](#designs-that-were-not-kept) has the code of designs that were not kept.
+[bugs/](bugs/README.md) has a note on each bug, by feature. [paths/](#designs-that-were-not-kept) has the code of designs that were not kept.
+
+## Twelve decisions that explain the system
+
+Read these first, in this order. The sections below list every entry, by subject.
+
+| Entry | Decision |
+| --- | --- |
+| [The M-by-N schedule](schedule.md) | Ranks trade regridded fields with no root, and the bits do not depend on the decomposition |
+| [How a piece gets onto two brokers, and stays there](replication.md) | A put returns only when two brokers have the piece, and nobody sees it earlier |
+| [Rebuilding the step](the-step.md) | The far holder answers the rank, and the rank commits at the near one through shared memory |
+| [A usual put or get in one native call](native-calls.md) | Python serves a call once, and then C makes the like of it |
+| [Writing a put in a job without a sync](rings.md) | A job's end kills processes and not kernels, so a put is written on two machines and not synced |
+| [Horizons in place of digests](horizons-in-place-of-digests.md) | The disks record how far each reader may have read, and not what each producer put |
+| [Nothing final rests on unsynced puts](nothing-final-on-unsynced-puts.md) | A checkpoint, a detach and a close wait until their steps are on two disks |
+| [The edge of a restart](the-edge-of-a-restart.md) | After a crash, new puts are withheld until each rank has vouched for its old ones |
+| [Cuts: rewinding, branching and editing](cuts.md) | The brokers keep just enough to take the whole run back to a common checkpoint |
+| [Naming the cause of a wait](waits.md) | The coordinator finds the root of a wait by a survey, which costs nothing in a healthy step |
+| [One policy for supervision](one-policy.md) | The coordinator decides every restart by one table, and launchers only carry that out |
+| [The simulator](simulator.md) | The brokers' and ranks' own code meets thousands of faults, each repeatable from a seed |
 
 ## The step
 
@@ -17,6 +36,8 @@ describes today's system.
 - [The rules that native lines must keep](rules-for-lines.md)
 - [Bundles on a native thread](the-courier.md)
 - [A usual put or get in one native call](native-calls.md)
+- [Native puts that do not wait](puts-in-flight.md)
+- [A get with no round trip](reads-that-far-expects.md)
 - [The brokers' side of a step: large bundles, standing pulls, and batches](the-flow-of-a-shard.md)
 - [When a cursor is sent](cursors.md)
 - [One block layout and one kernel](kernels.md)
@@ -24,6 +45,7 @@ describes today's system.
 - [Rows before their piece](rows-before-their-piece.md)
 - [The cases beside the usual one](wide-cases.md)
 - [A rank's direct inputs share its connections](shared-connections.md)
+- [Packets with 128 ranks behind a broker](packets-on-large-nodes.md)
 - [Checkpoints off the models' path](checkpoints-off-the-path.md)
 - [What a checkpoint waits for, and what a restart does](writing-ahead.md)
 
@@ -47,8 +69,10 @@ describes today's system.
 - [A holder's disk as a log](holders-log.md)
 - [Noticing another version of a step that a power cut took](digests-on-disk.md)
 - [Horizons in place of digests](horizons-in-place-of-digests.md)
+- [What a get must wait for, when its reader has set nothing](the-default-reader.md)
 - [Nothing final rests on unsynced puts](nothing-final-on-unsynced-puts.md)
-- [Ring files: writing a put in a job without a sync](rings.md)
+- [Writing a put in a job without a sync](rings.md)
+- [Bases: writing over a log of puts without a sync](bases.md)
 - [Searching for spent files](searching-for-spent-files.md)
 - [A memory budget that follows the machine](short-memory.md)
 - [An error from the file system proves nothing](file-system-errors.md)
@@ -68,7 +92,7 @@ describes today's system.
 - [Jobs that lose more than one spare covers](lost-nodes.md)
 - [Recovering together](recovering-together.md)
 - [The edge of a restart](the-edge-of-a-restart.md)
-- [Three more wrong answers that nothing can tell from right use](losses-that-nothing-can-tell.md)
+- [Two more wrong answers that nothing can tell from right use](losses-that-nothing-can-tell.md)
 - [A cut holds the puts that earlier gets need](a-cut-holds-the-puts-it-needs.md)
 - [In a run that rewinds by itself, nothing after the last cut is final](nothing-after-the-cut-is-final.md)
 
@@ -80,6 +104,7 @@ describes today's system.
 - [Rebuilding the coordinator's records](rebuilding-the-records.md)
 - [Voters that are not the seeds](moving-voters.md)
 - [What supervisors say of ranks goes only to their holders](ended-lives-by-shard.md)
+- [A long survey no longer silences the coordinator](long-surveys.md)
 - [One way to move a voter's seat](one-way-to-move-a-seat.md)
 
 ## Launching and security
@@ -128,6 +153,8 @@ describes today's system.
 - [What a field is](what-a-field-is.md)
 - [A total is never lost unless the run file says so](stating-strays.md)
 - [A mean stays within its sources' range](bounded-means.md)
+- [Other levels](other-levels.md)
+- [Stations](stations.md)
 
 ## The run file and its edits
 
@@ -135,6 +162,7 @@ describes today's system.
 - [A setting is obeyed or refused](ignored-settings.md)
 - [Coupling without code](coupling-without-code.md)
 - [Reads between puts](between-puts.md)
+- [Ensembles](ensembles.md)
 - [Checkpoints without a rank that has left](ranks-that-leave.md)
 - [Cuts: rewinding, branching and editing](cuts.md)
 - [Resuming on another decomposition](redecomposing.md)
@@ -147,6 +175,7 @@ describes today's system.
 - [An archive's draft is scratch](drafts-are-scratch.md)
 - [No archive file waits for a rank without sources](ranks-without-sources.md)
 - [A live field, and smaller archives](the-analyst.md)
+- [Dates in messages, and whose a file is](logbook.md)
 - [What forcing files and labelled arrays say about themselves](what-files-say.md)
 - [Ask about forcing dates, do not guess](asking-about-dates.md)
 - [The forcing fixes on real files](forcing-on-real-files.md)
@@ -177,6 +206,7 @@ describes today's system.
 - [The step's figures](step-figures.md)
 - [The new step on separate machines](separate-machines.md)
 - [Overhead on separate machines](overhead-on-separate-machines.md)
+- [Dense and `bilinear` runs on 300 machines](three-hundred-machines.md)
 - [Where the time goes](where-the-time-goes.md)
 
 ## Checks
@@ -184,7 +214,8 @@ describes today's system.
 - [The simulator](simulator.md)
 - [Fuzzing](fuzzing.md)
 - [The test suite: folders, ports and time](the-test-suite.md)
-- [Checking the promises after the new step](promises.md)
+- [Tests that fail by chance](tests-that-fail-by-chance.md)
+- [Checking the promises after the new step](promises.md), with [its patch](record-check.patch)
 - [The promises on separate machines, and 150,000 seeds](promises-on-separate-machines.md)
 - [The full-size checks of 0.5.0](full-size-checks.md)
 - [What Gridlink assumes of other systems](other-peoples-formats.md)
@@ -195,14 +226,15 @@ describes today's system.
 
 | Patch | Its entry |
 | --- | --- |
+| [a-copy-known-by-its-contents](paths/a-copy-known-by-its-contents.patch) | [A copied experiment is refused its own copy of the archive](bugs/tools50-01-a-copy-was-refused-its-own-archive.md) |
 | [a-crew-for-large-bundles](paths/a-crew-for-large-bundles.patch) | [The brokers' side of a step](the-flow-of-a-shard.md) |
-| [put-logs](paths/put-logs.patch) | [Ring files](rings.md) |
 | [a-deadlock-that-is-a-timeout](paths/a-deadlock-that-is-a-timeout.patch) | [Polls ended a healthy run with `Deadlock`](bugs/guards21-01-false-deadlock-of-polls.md) |
 | [a-failed-launch-read-from-the-log](paths/a-failed-launch-read-from-the-log.patch) | [A step that lacks a task idles its job](bugs/record4-srun-outlives-a-failed-launch.md) |
 | [a-first-start-says-so](paths/a-first-start-says-so.patch) | [New seeds began a new run beside the old one's holders](bugs/failures-07-new-run-beside-the-old.md) |
 | [a-get-waits-for-the-last-receipt](paths/a-get-waits-for-the-last-receipt.patch) | [Two reads come again after a power cut](bugs/two-reads-come-again-after-a-power-cut.md) |
 | [a-link-shows-the-writer-deleted](paths/a-link-shows-the-writer-deleted.patch) | [A branch of a control that had just been moved took its valid days](bugs/archive41-01-a-branch-of-a-moved-control.md) |
 | [a-lone-sum-may-be-the-datas](paths/a-lone-sum-may-be-the-datas.patch) | [Totals are interpolated as the second factor after their own mask](bugs/standins53-01-totals-after-their-own-mask.md) |
+| [a-rank-left-behind-must-finish-too](paths/a-rank-left-behind-must-finish-too.patch) | [A crash elsewhere ends a detached rank's last work, and the job gives 0](bugs/cuts52-02-a-crash-elsewhere-ends-a-leavers-last-work.md) |
 | [a-replayed-rank-counts-as-recorded](paths/a-replayed-rank-counts-as-recorded.patch) | [A budget beside a halo](bugs/methods-05-budget-beside-a-halo.md) |
 | [a-ring-ends-at-a-turn](paths/a-ring-ends-at-a-turn.patch) | [Edges past a turn](bugs/values2-11-upgrade-strands-edges-past-a-turn.md) |
 | [back-to-the-plan-of-0-4-0](paths/back-to-the-plan-of-0-4-0.patch) | [Weights that lose a total](bugs/k69-upgrade-loses-totals.md) |
@@ -217,9 +249,11 @@ describes today's system.
 | [far-copy-at-a-consumer](paths/far-copy-at-a-consumer.patch) | [The new step on separate machines](separate-machines.md) |
 | [fine-copies-as-given](paths/fine-copies-as-given.patch) | [Edges that differ by single precision](single-precision-edges.md) |
 | [fold-once](paths/fold-once.patch) | [Rebuilding the step](the-step.md) |
+| [four-trials-in-the-brokers](paths/four-trials-in-the-brokers.patch) | [A get with no round trip](reads-that-far-expects.md) |
 | [frames-encoded-once](paths/frames-encoded-once.patch) | [The rank's side of the usual step](the-usual-get.md) |
 | [frames-over-out](paths/frames-over-out.patch) | [The rank's side of the usual step](the-usual-get.md) |
 | [fused-put-and-get](paths/fused-put-and-get.patch) | [Rebuilding the step](the-step.md) |
+| [layers-column-by-column](paths/layers-column-by-column.patch) | [Other levels](other-levels.md) |
 | [likeliest-laggard](paths/likeliest-laggard.patch) | [Where the step goes](where-the-step-goes.md) |
 | [more-guesses-from-cdos-history](paths/more-guesses-from-cdos-history.patch) | [Three guesses from CDO's history were undone](bugs/standins52-guesses-that-were-undone.md) |
 | [more-time-for-a-broker-that-keeps-coming-back](paths/more-time-for-a-broker-that-keeps-coming-back.patch) | [A shard keeps returning to a saturated link](bugs/a-shard-keeps-returning-to-a-saturated-link.md) |
@@ -250,10 +284,12 @@ describes today's system.
 | [spread-far-copies](paths/spread-far-copies.patch) | [The new step on separate machines](separate-machines.md) |
 | [step-mypyc](paths/step-mypyc.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [step-rounds](paths/step-rounds.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
-| [strays-by-the-runs-corners](paths/strays-by-the-runs-corners.patch) | [`conserve` after a runoff map](bugs/methods-08-conserve-after-a-runoff-map.md) |
 | [straight-edges](paths/straight-edges.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
+| [strays-by-the-runs-corners](paths/strays-by-the-runs-corners.patch) | [`conserve` after a runoff map](bugs/methods-08-conserve-after-a-runoff-map.md) |
 | [ties-and-seams-as-in-oasis](paths/ties-and-seams-as-in-oasis.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
+| [tracing-the-second-table](paths/tracing-the-second-table.patch) | [Where the time goes](where-the-time-goes.md) |
 | [tracing-the-whole-job](paths/tracing-the-whole-job.patch) | [Where the time goes](where-the-time-goes.md) |
 | [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |
 | [views-refused-by-a-search](paths/views-refused-by-a-search.patch) | [Arrays that share memory](bugs/clients1-13-out-arrays-share-memory.md) |
 | [widen-at-once-for-a-missed-record](paths/widen-at-once-for-a-missed-record.patch) | [A wider mask changed reads, dropped others, and spoilt a recording](bugs/parts8-02-what-a-wider-mask-disturbs.md) |
+| [writes-on-the-lines-thread](paths/writes-on-the-lines-thread.patch) | [Bases: writing over a log of puts without a sync](bases.md) |

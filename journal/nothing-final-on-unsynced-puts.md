@@ -54,7 +54,7 @@ with where its sources go on. That is an inference, and it has false alarms: a p
 such checkpoints by right. It also says nothing of detaches and closes.
 
 So the coordinator records the log index of each sync that it has relied on, before it answers. A shard that starts behind that index demands a rewind.
-A loss of later puts stays unseen, except by [horizons](../protocol/README.md#power-cuts). So each unclean start says where every output goes on.
+A loss of later puts stays unseen, except by [horizons](../protocol/README.md#starting-again). So each unclean start says where every output goes on.
 
 ## Checked
 
