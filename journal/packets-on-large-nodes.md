@@ -29,6 +29,19 @@ The second was the puts that the viewer holds, each of which cost its rank about
 
 **Decision.** Folds keep a pool of their own, but of up to 16 threads. A held put [waits in C](puts-in-flight.md).
 
+## The result
+
+Three runs each, in turns, with packets. The host's other tenants kept its processors waiting for 35 to 190 s in each round, so the steps are uncertain.
+The later commit also has [expected reads](reads-that-far-expects.md). The wait in C was not timed alone.
+
+| ms | 0.7.0 | Now | Ratio of medians |
+| --- | --- | --- | --- |
+| Step | 93, 101, 105 | 83, 83, 62 | 0.82 |
+| Processor time of ranks and brokers | 2705, 2720, 2742 | 1602, 1640, 1432 | 0.59 |
+
+**The target of 0.55 is missed.** Even with no idle core, that processor time is a step of 45 to 51 ms, about half of 0.7.0's. What is left is flat: the kernel's
+TCP for the packets, and the brokers' Python, which takes in each put on both holders. One run with bundles took 108 in the worst round, so whether 16 folding threads cost bundles anything is open.
+
 ## Packets or bundles
 
 Neither always wins, so the planner goes on choosing. In both cases that one host can time, it picks the quicker.

@@ -17,13 +17,28 @@ hears the holders commits it and sends its packets. A put that waits is the same
 
 In lagged coupling nobody needs a put in its own step. Yet its caller sent the piece, 3 ms of the critical path's 10, and its gets' confirmations queued behind that.
 So if every model reads an output with a lag, a piece of 128 kB or more is *kept* until the rank has made no call for 1 ms, or is about to sleep.
-That helps even a rank that is bound to one core, since the step's straggler is seldom the next step's too.
+That should help even a rank that is bound to one core, since the step's straggler is seldom the next step's too.
 
 | Other option | Verdict |
 | --- | --- |
 | A thread in C that owns far's socket | The prototype took the path from 10.1 to 8.9 ms, and the quarter job from 30.0 to 32.4. Each get would share that socket with it, and the simulator could not drive it |
 | The progress thread sends at once | It holds the link's lock meanwhile, so the model's next call waits as long as it would have sent |
 | Keep back every long piece | A partner that reads without a lag would wait while this rank builds its frames |
+
+## Figures
+
+**No gain on the critical path has been shown.** The one comparison ran on a disturbed host, where even a step with no coupler varied by tens of ms.
+These are three runs each of `benchmarks.critical_path --steps 60 --lagged --no-wait --together`. Keeping pieces back was not timed alone.
+
+| ms | 0.7.0 | Now |
+| --- | --- | --- |
+| Added to the path, p50. On a quiet host 0.7.0 adds about 10 | 22, 24, 18 | 24, 46, 24 |
+| Seconds for which the host kept the processors waiting, in that round | 35, 73, 64 | 77, 193, 174 |
+| Ranks' processor time | 236, 236, 235 | 205, 207, 248 |
+
+An OASIS model with ten entries made 1,070 of its 1,100 puts natively, and 1,078 gets. With one group its frames are built ahead, so Python serves its gets.
+
+In 273 fresh seeds, in which gets came between a put and its receipt, no promise broke. Python adopted 2,002 puts in flight there, of which 456 were still kept.
 
 ## What the change uncovered
 
