@@ -239,6 +239,22 @@ def test_so_it_does_if_the_stop_comes_before_its_first_get(start_run):
     assert archiver.wait() == 1 and "the archive lacks that read" in archiver.output
 
 
+def test_one_that_asks_for_the_runs_past_as_it_stops_waits_for_no_coordinator(
+    start_run, monkeypatch
+):
+    run = lone_ocean(start_run, "").up()
+    handle, locate = gridlink.RunHandle(run.dir), admin.RunLocator
+    before = handle.past()
+
+    def stop_first(*arguments):
+        monkeypatch.setattr(admin, "RunLocator", locate)
+        run.down()
+        return locate(*arguments)
+
+    monkeypatch.setattr(admin, "RunLocator", stop_first)
+    assert handle.past() == before and handle.stopped
+
+
 def test_no_job_waits_for_a_mean_that_it_has_not_completed(start_run):
     command, link = with_guest(start_run, "run.end = 40", every=100, reduce="mean", lag=10)
     assert WAITING not in command.result()

@@ -32,12 +32,13 @@ from gridlink.plan.schedule import ShardSchedule
 from gridlink.plan.summary import storage_advice, summarize, worst_disk
 from gridlink.util.checked_json import checked, with_digest
 from gridlink.util.durable import write_whole
+from gridlink.util.starts import Past
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.folder import BrokerInfo, RunFolder, RunManifest
 from gridlink.wire.job import Orders
 from gridlink.wire.plan_report import PlanReport
-from gridlink.wire.records import EastwardFields, Placement, not_back
+from gridlink.wire.records import STOPPED, EastwardFields, Placement, not_back
 from gridlink.wire.report import ProgressSummary
 from gridlink.wire.status import Status
 
@@ -421,6 +422,18 @@ def browse(folder: RunFolder, timeout: float, keys: tuple[str, ...] = PUBLIC) ->
     view = ClusterMetadata(folder.manifest().run)
     view.apply(_ask(folder, m.GetMetadata(1, keys), timeout).records)
     return view
+
+
+def past(folder: RunFolder, timeout: float) -> Past:
+    """A live run's. Raises `RunStopped` if it stops before it has answered."""
+
+    def check() -> None:
+        if folder.stopped_file.exists():
+            raise STOPPED.error()
+
+    view = ClusterMetadata(folder.manifest().run)
+    view.apply(_ask(folder, m.GetMetadata(1, ("run",)), timeout, check=check).records)
+    return folder.past(view.run)
 
 
 def _inspect(

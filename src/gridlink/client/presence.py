@@ -52,7 +52,7 @@ def claimant_of(folder: RunFolder, past: Callable[[], Past]) -> Claimant:
 
 
 def live_past(link: Link) -> Past:
-    return link.folder.past(admin.browse(link.folder, link.run.stalled, ("run",)).run)
+    return admin.past(link.folder, link.run.stalled)
 
 
 def fence_for(link: Link, claimant: Claimant, folder: Path, passes: str) -> tuple[Claimant, Fence]:

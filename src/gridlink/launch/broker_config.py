@@ -79,11 +79,11 @@ class BrokerConfig(Struct, frozen=True, kw_only=True):
         from gridlink.broker.storage import takeover
 
         folder.hold()
-        reword_log(partial(with_dates, run=folder.manifest().run))
         heir = self._folder_to_go_on_in(folder)
         with locks.claim(folder, self.name, as_heir=heir is None), ExitStack() as cleanup:
             cleanup.push(lambda _, error, __: failed(error) if error else None)
             identity = self._take_disk(folder)
+            reword_log(partial(with_dates, run=folder.manifest().run))
             claimed()
             if heir is None:
                 last = folder.card(self.name)

@@ -1,7 +1,9 @@
 """Reads a run's seal name and its list of starts, whether it is live or stopped."""
 
+from contextlib import suppress
+
 from gridlink.client import admin
-from gridlink.errors import ConfigError
+from gridlink.errors import ConfigError, RunStopped
 from gridlink.launch import locks, stop_note
 from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.launch.ownership import require_own
@@ -19,7 +21,8 @@ def past_of(folder: RunFolder, timeout: float = 10) -> Past:
     # A machine with no broker of its own may still have ranks, which ask the seeds.
     may_be_live = locks.running(folder) or not (has_store or folder.cards())
     if may_be_live and not folder.stopped_file.exists():
-        return folder.past(admin.browse(folder, timeout, ("run",)).run)
+        with suppress(RunStopped):
+            return admin.past(folder, timeout)
     if has_store:
         return folder.past(StoredRun(folder).view.run)
     return stop_note.read(folder).past if folder.is_sealed() else Past()
