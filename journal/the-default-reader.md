@@ -57,6 +57,25 @@ These figures are of a trial that always gathered, and had neither of those two 
 The same trial ran in a job, with logs of puts that were still synced every dozen steps. Those syncs made it noisy. Medians of three were 159 ms (136–163) with a write
 whenever none is under way, 189 ms (152–192) with gathering, and 106 ms (83–180) with no write.
 
+## The product is slower than the trial
+
+Medians of three runs of 96 steps, in turns, with the logs of puts as they now are:
+
+| | A step, ms | The brokers' processor time, ms | Native calls a step |
+| --- | --- | --- | --- |
+| The default, outside a job | **101 (94–103)** | 1,072 | 2,849 |
+| The default, in a job | **120 (110–179)** | 1,485 | 2,855 |
+| `"accept"`, in a job | 62 (62–67) | 1,040 | 2,880 |
+| The same, with an archiver that prevents | 64 (64–68) | 1,095 | 2,879 |
+
+So `"prevent"` costs the models about 2 ms a step, which is within the noise. The default is no longer slower than 0.7.0's 109 ms, but it is far from the trial's 64, and slower
+even than the trial's 76 with no gathering. **The cause is not known,** and nothing was profiled. The two ran in different sandboxes, and on different commits.
+
+- About 30 calls a step are not native, so some gets may wait over 0.25 s. A stall of the shared disk would do that, as when a file of horizons is begun anew every 128 records.
+- Waits in vain each cost 40 ms, and may pass from one model to the next. The trial gathered for only 24 steps at a time.
+
+Next, time `GATHERING` at 0, 0.01 and 0.04 in whole runs, and `MOST_BLOCKS` at 1,024. Print each step's time, and count the waits in vain.
+
 ## A stuck disk
 
 A get waited for a stuck disk until its shard had moved, which for near's disk took many seconds. It now does without that disk after a second. The stuck disk cannot say
@@ -68,4 +87,4 @@ A horizon far ahead on both disks, for use if only one is left, would need no co
 ## Not done
 
 - Merges, `between`, months and frames that are built ahead are still Python's gets, and each makes its own call to near.
-- A native writer would save most of the 0.75 ms. That is at most 6 ms of the whole job's step, and nothing that a model with a real step would notice.
+- A native writer would save most of the 0.75 ms. That is about 6 ms of the whole job's step.
