@@ -84,6 +84,35 @@ def test_without_min_members_a_members_failure_ends_the_job(start_run):
     assert lost_members(run) == []
 
 
+def unfiltered(text):
+    """Only the archiver reads the members, and it takes the end of a stream for no error."""
+    text = text.replace('inputs.analysis = "filter.analysis"', "")
+    return text[: text.index("[components.filter]")] + text[text.index("[components.archiver]") :]
+
+
+@pytest.mark.parametrize("text", [LOSING, unfiltered(LOSING)], ids=["filter", "archiver"])
+def test_a_member_that_closes_early_and_gives_0_is_lost(start_run, text):
+    run = prepared(start_run, text, quit1=(1, 2 * DAY + STEP))
+    assert 'status 0, but had closed before its put of "surface" at t=194400' in job(run).stderr
+    assert lost_members(run) == [(1, 2 * DAY)]
+    check_archive(run.dir / "archive", {1: 2 * DAY})
+
+
+def test_without_min_members_it_fails_the_job_unless_all_close_there(start_run):
+    run = prepared(start_run, unfiltered(ENSEMBLE))
+    faults = [run.path / f"faults/{member}.quit{rank}" for member, rank in np.ndindex(3, 2)]
+    for fault in faults:
+        fault.write_text(str(2 * DAY + STEP))
+    job(run)
+    for fault in faults[:2]:
+        fault.unlink()
+    assert "Another member has made that put" in job(run, status=1).stderr
+    for fault in faults[2:]:
+        fault.unlink()
+    job(run)
+    check_archive(run.dir / "archive")
+
+
 def test_a_deadlock_is_blamed_on_no_member(start_run):
     late = 'late = { from = "ocean.surface", lag = "30h", max_behind = 5 }\ninputs.prior = { from'
     run = prepared(start_run, LOSING.replace("prior = { from", late))

@@ -62,6 +62,16 @@ def test_on_an_edge_a_corner_or_a_pole_the_lowest_index_holds(parallels):
     assert holders(source, lon, lat) == [16, 10, 9, 16, 8, 16, 24, 0, 16]
 
 
+def test_single_precision_leaves_no_gap_at_the_seam():
+    """The last edge is rounded to 360.04999, and the first to a little over 0.05."""
+    source = Grid.rectilinear(np.linspace(0.05, 360.05, 9, dtype=np.float32), [-90, 90])
+    assert holders(source, [0.05, 360.05, 0.049995, 0.06], [0, 0, 0, 0]) == [7, 7, 7, 0]
+
+
+def test_names_may_be_an_xarray_coordinate():
+    assert Grid.points([1, 2], [3, 4], names=xarray.DataArray(["a", "b"])).names == ("a", "b")
+
+
 def test_a_point_on_a_coast_gets_the_sea_and_one_outside_needs_a_fill():
     source = Grid.rectilinear([350, 360, 370], [0, 10], [[False, True]])
     lon, lat = [0, -5, 100, 10], [5, 5, 5, 10]

@@ -36,6 +36,7 @@ def checked(
 
 
 def checked_names(names: Iterable[str], count: int) -> tuple[str, ...]:
+    names = np.asarray(names).tolist() if hasattr(names, "dims") else names
     found = (names,) if isinstance(names, str) else tuple(names)
     if len(found) != count or not all(isinstance(name, str) for name in found):
         raise ConfigError(f"names must have one text for each of the {count} points.")

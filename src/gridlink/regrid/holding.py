@@ -43,13 +43,14 @@ def _lowest(count: int, point: Ints, index: Ints) -> Ints:
 def _on_lattice(source: Cells, points: Cells) -> Ints:
     """A point is tried at each turn that the edges reach. A pole lies in every column."""
     lon, lat = points.centres()
-    west, east = source.lon.min() - _DEGREES, source.lon.max() + _DEGREES
+    meridians = edges.closed(source.lon, edges.LAST_BIT)
+    west, east = meridians.min() - _DEGREES, meridians.max() + _DEGREES
     lon = lon - 360 * np.floor((lon - west) / 360)
     turns = np.floor((east - lon) / 360).astype(np.int64) + 1
     point, turn = spread(np.where(np.abs(lat) == 90, 1, turns))
     lon, lat = lon[point] + 360 * turn, lat[point]
     row, rows = _between(source.lat, lat, _DEGREES)
-    column, columns = _between(source.lon, lon, np.where(np.abs(lat) == 90, np.inf, _DEGREES))
+    column, columns = _between(meridians, lon, np.where(np.abs(lat) == 90, np.inf, _DEGREES))
     tried, step = spread(rows * columns)
     down, across = np.divmod(step, columns[tried])
     index = (row[tried] + down) * source.shape[1] + column[tried] + across

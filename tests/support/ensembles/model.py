@@ -1,7 +1,7 @@
 """The models of `jobs.py`. What they put depends only on their member, the time and their reads.
 
 Each rank appends what it gets to `reads/`, and each start to `starts/`. A file `faults/M.KIND`
-holds the time at which rank 0 of member M's ocean meets that fault.
+holds the time at which rank 0 of member M's ocean meets that fault. `quitR` is rank R's.
 """
 
 import json
@@ -58,6 +58,8 @@ def main():
     with gridlink.join(name, grid=GRID, cells=np.asarray(GRID.index)[row]) as link:
         note("starts", f"{link.component}.{link.rank}", link.restart_time)
         for t in link.times(STEP):
+            if name == "ocean" and t >= fault_time(member, f"quit{row}"):
+                break
             if name == "ocean":
                 ocean(link, t, row)
             elif name == "weather":

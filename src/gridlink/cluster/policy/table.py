@@ -176,6 +176,7 @@ RULES: tuple[Callable[[Turn], None], ...] = (
     follow_checkpoints,
     machines.mind_machines,
     recall_misled_readers,
+    members.mind_early_closes,
     failures.mind_failures,
     exits.finish_tasks,
     mind_time_limit,

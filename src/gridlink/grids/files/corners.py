@@ -135,7 +135,8 @@ def from_centres(file: File, names: tuple[str, str], centres: LonLat) -> Outline
     if lon.ndim != 2 or min(lon.shape) < 2:
         raise file.error(
             f'"{names[0]}" and "{names[1]}" are a list of points with no corners, which does not '
-            "say where the cells are. Use a file with cell bounds, such as the model's grid file."
+            "say where the cells are. Use a file with cell bounds, such as the model's grid file. "
+            'If they are stations, give the file the attribute featureType = "timeSeries".'
         )
     if (lon == lon[0]).all() and (lat == lat[:, :1]).all():
         return rectilinear(file, names, (lon[0], lat[:, 0]))
