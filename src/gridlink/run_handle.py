@@ -85,9 +85,14 @@ class RunHandle:
 
     @property
     def failure(self) -> str:
-        """What stopped the last job, if that failed."""
+        """What stopped the last job, if that failed or was cut short."""
         note = stop_note.read(self._folder)
         return note.error or (note.failed and f"machine {note.failed} failed or was lost")
+
+    @property
+    def ending(self) -> stop_note.Ending:
+        """How its supervisor ended the last job. It is empty after `gridlink down`."""
+        return stop_note.read(self._folder).ending
 
     @property
     def notice(self) -> str:

@@ -247,3 +247,23 @@ def test_watchers_ask_a_run_of_ten_thousand_ranks_for_a_status_every_ten_seconds
     monkeypatch.setattr("gridlink.apps.monitor.screen.time", time)
     watch(handle, as_json=True)
     assert asked == [0, 10, 20]
+
+
+@pytest.mark.parametrize("is_waited_for", [False, True])
+@pytest.mark.parametrize(
+    ("halt", "words"),
+    [
+        ({"state": "running", "suspended": True}, "ocean rank 7 is stopped by a signal"),
+        ({"state": "lost"}, "ocean rank 7 has no process"),
+    ],
+)
+def test_a_halted_rank_is_named_before_a_peer_that_waits_for_it_in_mpi(halt, words, is_waited_for):
+    ranks = [
+        RankStatus(component="ocean", rank=3, state="running", holders=["b0", "b1"]),
+        RankStatus(component="ocean", rank=7, holders=["b0", "b1"], **halt),
+    ]
+    late = Cause(kind="computing", component="ocean", rank=3, time=0, text="Late.", idle=30.0)
+    status = Status(run="bay", ranks=ranks, causes=[late] * is_waited_for)
+    first, *others = overview(RUN, status).findings
+    assert first.text.startswith(words)
+    assert [each.text for each in others] == ["Late."] * is_waited_for

@@ -67,7 +67,7 @@ def test_a_person_opens_the_page_and_reads_the_models_values_off_the_map(start_r
         expect(page.locator("#brokers")).to_contain_text("3 up · two copies for 2 of 2 ranks")
         assert page.locator("img").count() == 0
     assert viewer.wait() == 0
-    expect(page.locator("#headline")).to_contain_text("The run has finished. The viewer has exited")
+    expect(page.locator("#headline")).to_contain_text("closed their links. The viewer has exited")
     assert all(url.startswith(address) for url in requests)
 
 

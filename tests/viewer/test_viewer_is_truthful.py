@@ -77,7 +77,7 @@ def test_a_viewer_that_cannot_join_a_rewound_run_shows_nothing_abandoned(start_r
     with run.join("air", grid=GRID):
         wait_until(lambda: "has stopped reading" in viewer.output)
     run.down()
-    expect(page.locator("#headline.fault")).to_contain_text("finished. The viewer has stopped")
+    expect(page.locator("#headline.fault")).to_contain_text("links. The viewer has stopped")
     expect(page.locator("#time")).to_contain_text("2030-01-02")
     expect(figures(page).first).to_have_text("2")
     expect(page.get_by_text("The run was rewound.")).to_have_count(1)

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
@@ -11,6 +12,9 @@ from gridlink.util.durable import write_whole
 from gridlink.util.starts import Past
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import ComponentRecord, RunRecord
+
+Ending = Literal["", "finished", "at_cut", "left", "signalled", "failed"]
+"""A job that has `left` gave up its time or its machines, and the next one can resume."""
 
 
 class StopNote(Struct, frozen=True, kw_only=True):
@@ -29,6 +33,8 @@ class StopNote(Struct, frozen=True, kw_only=True):
     """As in `RunRecord`, if this stop has recorded it."""
     error: str = ""
     """Why this machine's supervisor gave up, if it did."""
+    ending: Ending = ""
+    """How that supervisor ended the job. It is empty if someone else stopped the run."""
     generation: int = 0
     rewinds: tuple[int, ...] | None = None
     """The run's, as this machine's broker knew them in that `generation`."""
@@ -64,11 +70,11 @@ def in_file(file: Path) -> StopNote:
     return StopNote()
 
 
-def add_error(folder: RunFolder, error: str) -> None:
+def add_ending(folder: RunFolder, ending: Ending, error: str) -> None:
     """It is only for show, so it must not take the error's place."""
     with suppress(OSError):
         if folder.stopped_file.exists():
-            write(folder, msgspec.structs.replace(read(folder), error=error))
+            write(folder, msgspec.structs.replace(read(folder), ending=ending, error=error))
 
 
 def write(folder: RunFolder, note: StopNote) -> None:

@@ -98,6 +98,8 @@ class RankReport(Struct, array_like=True):
     """By output, the first saved put for which its present life has yet to vouch."""
     inherited: dict[str, int] = {}
     """As in `RankStatus`."""
+    broke_off: bool = False
+    """As in `RankStatus`."""
 
     @property
     def waits(self) -> list[Wait]:

@@ -76,6 +76,8 @@ class RankStatus(Struct, kw_only=True):
     """Whether its readers may have had `EndOfStream`, even if it is now being restarted."""
     parting: str = ""
     """The name of the error on which its last life left, if it said."""
+    broke_off: bool = False
+    """It has closed while an exception was being raised, as in `finally`."""
     time: int | None = None
     """Of its last put or get."""
     inherited: dict[str, int] = {}

@@ -1,7 +1,7 @@
 """A status boiled down to what one screen shows. Its size does not grow with the ranks."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
 
 from msgspec import Struct
@@ -217,7 +217,8 @@ def _role(component: ComponentStatus) -> str:
 def _findings(status: Status, causes: Sequence[Cause], exposed: int) -> list[Finding]:
     """The causes of waits, then the faults that nobody waits for yet.
 
-    A slow machine comes before the ranks that it makes look slow.
+    A rank that is merely late may be waiting for a peer in the model's own MPI. So a lost or
+    suspended rank, a slow machine and a straggler all come before it.
     """
     found = [
         Finding("slow" if cause.kind in ("computing", "behind") else "fault", cause.text)
@@ -234,6 +235,8 @@ def _findings(status: Status, causes: Sequence[Cause], exposed: int) -> list[Fin
     if slow := [broker for broker in status.brokers if broker.slow]:
         faults = sum(finding.severity == "fault" for finding in found)
         found.insert(faults, Finding("slow", slow_machine(slow[0]) + _others(slow, "machine")))
+    faults = sum(finding.severity == "fault" for finding in found)
+    found[faults:faults] = _halted_ranks(status, causes)
     if busy := [broker for broker in status.brokers if broker.is_busy]:
         text = (
             f"The ranks on machine {busy[0].machine} (broker {busy[0].name}) slow each broker that "
@@ -242,12 +245,6 @@ def _findings(status: Status, causes: Sequence[Cause], exposed: int) -> list[Fin
         found.append(Finding("slow", text + _others(busy, "machine")))
     if (more := len(causes) - MOST_FINDINGS) > 0:
         found.append(Finding("slow", f"And {counted(more, 'more cause')} of waits."))
-    named = {cause.component for cause in causes if cause.kind == "lost"}
-    named |= {component.name for component in status.components if component.detached}
-    if lost := [r for r in status.ranks if r.state == "lost" and r.component not in named]:
-        first = lost[0]
-        text = f"{first.component} rank {first.rank} has no process (last on host {first.host})"
-        found.append(Finding("fault", text + _others(lost, "rank")))
     if failing := [broker for broker in status.brokers if broker.disk_error]:
         text = f"Broker {failing[0].name} cannot write to its disk: {failing[0].disk_error}"
         found.append(Finding("fault", text + _others(failing, "broker")))
@@ -262,6 +259,24 @@ def _findings(status: Status, causes: Sequence[Cause], exposed: int) -> list[Fin
         text = f"The data of {counted(exposed, 'rank')} lacks a copy."
         found.append(Finding("fault", " ".join([text, *_uncopied(status)[:MOST_FINDINGS]])))
     return found or [Finding("well", "Nobody is held up.")]
+
+
+def _halted_ranks(status: Status, causes: Sequence[Cause]) -> Iterator[Finding]:
+    """The lost and the suspended ranks, whether or not any call of Gridlink's waits for them."""
+    named = {cause.component for cause in causes if cause.kind == "lost"}
+    named |= {component.name for component in status.components if component.detached}
+    if lost := [r for r in status.ranks if r.state == "lost" and r.component not in named]:
+        first = lost[0]
+        text = f"{first.component} rank {first.rank} has no process (last on host {first.host})"
+        yield Finding("fault", text + _others(lost, "rank"))
+    if suspended := [r for r in status.ranks if r.suspended and r.state == "running"]:
+        first = suspended[0]
+        if not any((c.component, c.rank) == (first.component, first.rank) for c in causes[:1]):
+            text = (
+                f"{first.component} rank {first.rank} is stopped by a signal or a debugger "
+                f"(process {first.pid} on {first.host})"
+            )
+            yield Finding("slow", text + _others(suspended, "rank"))
 
 
 def _uncopied(status: Status) -> list[str]:

@@ -53,8 +53,12 @@ def _of_ranks(before: Status, after: Status) -> Iterator[Finding]:
         yield Finding("fault", f"{name} lost {counted(count, 'rank')}.")
     for name, count in (+restarted).items():
         yield Finding("slow", f"{name} restarted {counted(count, 'rank')}.")
+    broken = {rank.component for rank in after.ranks if rank.broke_off}
     for name in sorted(closed(after) - closed(before)):
-        yield Finding("well", f"{name} has closed.")
+        if name in broken:
+            yield Finding("fault", f"{name} has closed on an exception.")
+        else:
+            yield Finding("well", f"{name} has closed.")
 
 
 def closed(status: Status) -> set[str]:

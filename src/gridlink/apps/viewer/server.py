@@ -12,14 +12,16 @@ import secrets
 import sys
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
+from pathlib import Path
 from typing import Any
 from urllib.parse import parse_qsl
 
 from gridlink.apps.viewer.site import Outdated, Site
+from gridlink.apps.viewer.succession import Access, bequeath, inherited
 from gridlink.errors import ConfigError
 
 log = logging.getLogger(__name__)
@@ -30,10 +32,10 @@ _POLICY = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; for
 class _Server(ThreadingHTTPServer):
     request_queue_size = 64
 
-    def __init__(self, port: int, site: Site) -> None:
-        super().__init__((HOST, port), _Handler)
+    def __init__(self, access: Access, site: Site) -> None:
+        super().__init__((HOST, access.port), _Handler)
         self.site = site
-        self.key, self.seal = secrets.token_hex(16), secrets.token_hex(16)
+        self.key, self.greeting, self.seal = access.key, access.greeting, secrets.token_hex(16)
         page = files("gridlink.apps.viewer") / "page"
         self.page = {f"/{file.name}": file.read_bytes() for file in page.iterdir()}
 
@@ -74,6 +76,7 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_header("Content-Security-Policy", _POLICY)
         self.send_header("X-Content-Type-Options", "nosniff")
         self.send_header("Cache-Control", "no-store")
+        self.send_header("Gridlink-Greeting", self.server.greeting)
         if self._has_key():
             self.send_header("Gridlink-Seal", self.server.seal)
         self.end_headers()
@@ -83,14 +86,25 @@ class _Handler(BaseHTTPRequestHandler):
         log.debug(format, *args)
 
 
-@contextmanager
-def serving(site: Site, port: int) -> Iterator[str]:
-    """Serve in the background. Gives the page's address, with the key in it."""
+def _listening(site: Site, port: int, will: Path) -> _Server:
+    """Listen where the job's last viewer did, unless that port has been taken meanwhile."""
+    if (access := inherited(will)) and port in (0, access.port):
+        with suppress(OSError):
+            return _Server(access, site)
     try:
-        server = _Server(port, site)
+        return _Server(Access(port), site)
     except OSError as error:
         raise ConfigError(f"The viewer cannot listen on port {port}: {error.strerror}.") from None
-    with server:
+
+
+@contextmanager
+def serving(site: Site, port: int, will: Path) -> Iterator[str]:
+    """Serve in the background. Gives the page's address, with the key in it.
+
+    `will` is the file in which each of a job's viewers leaves its access to the next.
+    """
+    with _listening(site, port, will) as server:
+        site.successor = bequeath(will, server.server_port)
         threading.Thread(target=server.serve_forever, name="page", daemon=True).start()
         try:
             yield f"http://{HOST}:{server.server_port}/#key={server.key}"

@@ -14,6 +14,7 @@ from gridlink.apps.monitor.overview import Finding
 from gridlink.apps.viewer.alarms import Alarms
 from gridlink.apps.viewer.history import SnapshotHistory
 from gridlink.apps.viewer.snapshot import Picture
+from gridlink.apps.viewer.succession import Access
 from gridlink.apps.viewer.watcher import Watcher
 from gridlink.spec import Coupling
 
@@ -74,6 +75,7 @@ class Site:
         """What has befallen the run, if that is why the viewer exits."""
         self.halt: Finding | None = None
         """Why the viewer makes no reads, while it makes none."""
+        self.successor: Access | None = None
 
     def present(self, consumer: Consumer, grids: Mapping[str, Grid]) -> Edition:
         """The edition for this consumer's reads. Earlier snapshots stay if they fit."""
@@ -141,6 +143,7 @@ class Site:
             "headline": self._parting or headline,
             "live": not (halt or seen.standstill),
             "closing": self._closing,
+            "successor": self.successor,
             "rewinds": edition.rewinds,
             "alarms": edition.alarms.raised,
             "seen": seen,

@@ -45,7 +45,8 @@ def view(
     handle, watcher = consumer.handle, Watcher(consumer.handle)
     site = Site(consumer.run.name, watcher, history)
     site.present(consumer, _grids(consumer, lambda _: iter([globe()]), rejoining=False))
-    with watcher.watching(), serving(site, port) as address, _closing(site, handle):
+    will = handle.path / f".{consumer.name}.next"
+    with watcher.watching(), serving(site, port, will) as address, _closing(site, handle):
         write_whole(file := handle.path / f"{consumer.name}.url", f"{address}\n".encode())
         if stay and consumer.inputs is None:
             handle.declare_staying(consumer.name)
@@ -81,7 +82,7 @@ def _closing(site: Site, handle: RunHandle) -> Iterator[None]:
         raise
     finally:
         try:
-            site.close(lambda: handle.notice, await_ending=site.halt is _ENDED)
+            site.close(lambda: handle.notice, await_ending=site.halt is _ENDED or handle.stopped)
         except KeyboardInterrupt:  # Its supervisor has heard only now.
             site.close(lambda: handle.notice, await_ending=False)
             raise

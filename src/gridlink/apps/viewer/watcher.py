@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from gridlink import RunHandle
 from gridlink.apps.monitor.overview import Finding, Overview, delaying_causes, is_placed, overview
 from gridlink.apps.polling import ON_SCREEN, interval
-from gridlink.apps.viewer.events import changes, closed
+from gridlink.apps.viewer.endings import after_closes, after_stop
+from gridlink.apps.viewer.events import changes
 from gridlink.dates import time_label
 from gridlink.errors import GridlinkError, Timeout
 from gridlink.spec import RunSpec
@@ -21,8 +22,6 @@ from gridlink.status import RankStatus, Status
 _UNWATCHED = 30
 """How much less often the run is asked while no page is open, for the log's sake."""
 _MOST_EVENTS = 30
-_FINISHED = Finding("well", "The run has finished.")
-_STOPPED = Finding("slow", "The run was stopped before its models had finished.")
 _SILENT = Finding("fault", "The run is held: its brokers do not answer.")
 _FEW_BROKERS = Finding("fault", "The run is held: fewer than two brokers are up.")
 
@@ -55,7 +54,8 @@ class Sighting(Struct, frozen=True, kw_only=True):
 class Watcher:
     def __init__(self, handle: RunHandle) -> None:
         self._handle = handle
-        self._rest = interval(handle.spec(), ON_SCREEN)
+        self._run = handle.spec()
+        self._rest = interval(self._run, ON_SCREEN)
         self._wanted = threading.Event()
         self._status: Status | None = None
         self._sighting = Sighting()
@@ -129,18 +129,16 @@ class Watcher:
     def _stopped(self, seen: Sighting) -> Sighting:
         if not (seen.over and self._sighting.old):
             with suppress(GridlinkError):
-                self._status = self._handle.last_status()
-                seen = _sighting(self._handle.spec(), self._status)
-        ending = _FINISHED if seen.standstill == _FINISHED else _STOPPED
-        notice = self._handle.notice  # It goes only once the failure is noted.
-        if failure := self._handle.failure:
-            ending = Finding("fault", f"The run has failed: {failure.rstrip('.')}.")
-        elif notice:
-            ending = Finding("fault", notice)
+                self._run, self._status = self._handle.spec(), self._handle.last_status()
+                seen = _sighting(self._run, self._status)
+        ending = after_stop(self._handle, self._run, self._status)
         if self._status and (later := self._rewinds_since(self._status, seen)):
             cut = time_label(self._handle.spec(), min(later))
             ending = Finding("slow", f"The run is back at {cut}, and has yet to go on from there.")
             seen = replace(seen, rewinds=self._status.rewinds + later)
+            if view := seen.overview:
+                cards = [replace(each, time=each.time and cut) for each in view.components]
+                seen = replace(seen, overview=replace(view, components=cards))
         return replace(seen, standstill=ending, over=True, old=True, held=[])
 
     def _rewinds_since(self, last: Status, seen: Sighting) -> tuple[int, ...]:
@@ -154,11 +152,8 @@ def _sighting(run: RunSpec, status: Status) -> Sighting:
     causes = [cause for cause in delaying_causes(run, status) if cause.kind != "computing"]
     held = {name for cause in causes for name in cause.waiters}
     held |= {r.component for r in status.ranks if is_placed(r) and not r.holders}
-    standstill = None
-    lost = {each.name for each in status.components if each.is_lost}
-    if closed(status) | lost >= {name for name, spec in run.components.items() if spec.outputs}:
-        standstill = _FINISHED
-    elif sum(broker.state != "down" for broker in status.brokers) < 2:
+    standstill = ending = after_closes(run, status)
+    if not ending and sum(broker.state != "down" for broker in status.brokers) < 2:
         standstill, held = _FEW_BROKERS, {each.name for each in status.components}
     view = overview(run, status)
     suspended = Counter(r.component for r in status.ranks if r.suspended and r.state == "running")
@@ -172,7 +167,7 @@ def _sighting(run: RunSpec, status: Status) -> Sighting:
         at=time.time(),
         old=False,
         standstill=standstill,
-        over=standstill == _FINISHED,
+        over=ending is not None,
         held=sorted(held),
     )
 

@@ -55,6 +55,7 @@ def report(
             found.closed, found.time = member.closed and not void, member.time
             found.is_old = member.generation < view.run.generation
             found.ended = member.closed and not member.unwinding
+            found.broke_off = found.closed and member.broke_off
             found.host, found.pid, found.checkpoints = member.host, member.pid, member.incomplete
             found.outputs = {
                 name: unsure.get((component, rank, name), (stream.next,))[0]

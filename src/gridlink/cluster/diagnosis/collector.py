@@ -261,6 +261,7 @@ def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
             first.away = report.away if first.away is None else min(first.away, report.away)
         first.closed |= report.closed
         first.ended |= report.ended
+        first.broke_off |= report.broke_off
         first.unplanned |= report.unplanned
         first.uncommitted |= report.uncommitted
         first.one_copy |= report.one_copy

@@ -166,6 +166,7 @@ def _rank(
         speed=report.speed,
         ended=report.ended,
         parting=report.exit_cause.kind if report.exit_cause else "",
+        broke_off=report.broke_off,
         time=report.time,
         inherited=report.inherited,
         one_copy=report.one_copy,

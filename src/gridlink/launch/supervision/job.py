@@ -61,6 +61,14 @@ def _may_follow_a_loss(error: Exception) -> bool:
     return isinstance(error, GridlinkError) and not isinstance(error, ConfigError)
 
 
+def _ending(status: int | None) -> stop_note.Ending:
+    """Name a job's status. It has none if someone else has stopped the run."""
+    if status is None or status == AGAIN:
+        return ""
+    names: dict[int, stop_note.Ending] = {0: "finished", AT_CUT: "at_cut", OUT_OF_TIME: "left"}
+    return names.get(status, "signalled")
+
+
 class Job(ABC):
     def __init__(
         self,
@@ -83,6 +91,7 @@ class Job(ABC):
         self._patience = max(launcher.run.lost, LEAST_PATIENCE)
         self.heard_signal = 0
         self._starting = True
+        self._why_left = ""
 
     @abstractmethod
     def _supervise(self) -> None:
@@ -116,14 +125,15 @@ class Job(ABC):
         except KeyboardInterrupt:
             return 128 + self.heard_signal
         failed, finished, kept, reported, why = True, False, {}, False, ""
+        status: int | None = None
         try:
             self._launcher.folder.resumed_file.unlink(missing_ok=True)
             self._supervise()
             failed, finished, kept = False, True, self._take_staying()
-            return self._when_finished
+            return (status := self._when_finished)
         except Leaving as leaving:
             failed = False
-            return leaving.status
+            return (status := leaving.status)
         except Exception as error:
             if reason := self._launcher.folder.displacement():
                 failed = False
@@ -137,10 +147,10 @@ class Job(ABC):
                 if self._launcher.has_finished() and not (self._tasks and has_started):
                     if not has_started:
                         log.warning("The job had finished before this machine came back to it.")
-                    return self._when_finished
+                    return (status := self._when_finished)
             elif _may_follow_a_loss(error) and self._must_leave(failing=True):
                 failed = False
-                return OUT_OF_TIME
+                return (status := OUT_OF_TIME)
             if isinstance(error, GridlinkError) and (kept := self._take_staying()):
                 log.error("%s", error)
             reported, why = True, str(error).partition(". ")[0]
@@ -149,6 +159,10 @@ class Job(ABC):
             last = ExitStack()
             last.callback(self._outwait, kept)
             words = f"The run has failed: {why.rstrip('.')}." if failed and why else ""
+            ending = "failed" if failed else _ending(status)
+            if ending == "left":
+                why = self._why_left
+                words = f"The job was cut short, and the next can resume. {why}"
             last.enter_context(notice.posted(self._launcher.folder, words))
             try:
                 if self._lives and not self._is_stopped():
@@ -160,8 +174,8 @@ class Job(ABC):
             finally:
                 with last:
                     self._stop(failed, reported)
-                    if failed:
-                        stop_note.add_error(self._launcher.folder, why)
+                    if ending:
+                        stop_note.add_ending(self._launcher.folder, ending, why)
                     if finished:
                         self._launcher.on_finish()
 
@@ -315,6 +329,7 @@ class Job(ABC):
     def _leaving(self, words: str) -> Leaving:
         """Log why the run is left to the next job, and give the exception that does so."""
         log.warning("%s%s", words, "" if self._launcher.must_close else " The next job can resume.")
+        self._why_left = words
         return Leaving(OUT_OF_TIME)
 
     def _ask(self, question: Callable[[], T]) -> T:
