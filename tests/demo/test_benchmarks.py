@@ -92,6 +92,7 @@ OTHERS = {
     "root_cause 0.001": ("dead rank .* ocean rank 2, which has no process",),
     "scale_coordinator --machines 80 --ranks 3": (r"\nend .*\nits news .*\nresumed start",),
     "scale_crowd --fraction 0.012 --steps 4 --step-seconds 0.5": ("840 values checked, 0 wrong",),
+    "stalls reader-crash model-crash --fraction 0.01 --stalled 900": (r"model-crash +\d",),
     "weights orders --pairs 1": ("regular to cube, nearest",),
     "wide put --runs 1": ("A synced put",),
     f"working --steps 6 {SMALL_DEMO}": ('"steps":6,.*"checked_values":[1-9].*"wrong_values":0',),

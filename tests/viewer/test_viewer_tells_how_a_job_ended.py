@@ -167,7 +167,7 @@ def test_a_job_that_ends_at_a_cut_has_not_finished_the_run(start_run, page, head
 
 
 def test_the_ranks_that_a_signalled_job_ends_have_not_crashed(start_run, page):
-    run, supervisor = supervised(start_run, page, "raises")
+    _, supervisor = supervised(start_run, page, "raises")
     supervisor.signal(signal.SIGTERM)
     assert supervisor.wait() == 128 + signal.SIGTERM
     expect(page.locator("#headline")).to_contain_text("The run was stopped before")
