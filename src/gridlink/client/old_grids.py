@@ -21,7 +21,7 @@ log = logging.getLogger(__name__)
 
 _ACCEPTED = "keeps-old-grids"
 """This file in the run's folder records that the user has accepted the run's grids."""
-_LIMITS = "old-grid-limits.json"
+LIMITS = "old-grid-limits.json"
 """This one has the first put of each output that a rank on a wrong grid may not read."""
 
 
@@ -52,12 +52,12 @@ def are_old_grids_accepted(folder: RunFolder) -> bool:
 def note_limits(folder: RunFolder, limits: Mapping[str, int]) -> None:
     """Record the limits of the outputs that have none yet, before an edit hides them."""
     if limits.keys() - (noted := noted_limits(folder)).keys():
-        write_whole(folder.path / _LIMITS, msgspec.json.encode({**limits, **noted}), 0o666)
+        write_whole(folder.path / LIMITS, msgspec.json.encode({**limits, **noted}), 0o666)
 
 
 def noted_limits(folder: RunFolder) -> dict[str, int]:
     with suppress(FileNotFoundError, msgspec.DecodeError):
-        return msgspec.json.decode((folder.path / _LIMITS).read_bytes(), type=dict[str, int])
+        return msgspec.json.decode((folder.path / LIMITS).read_bytes(), type=dict[str, int])
     return {}
 
 

@@ -12,7 +12,7 @@ from os.path import basename
 
 from msgspec.structs import replace
 
-from gridlink.client.old_grids import note_limits
+from gridlink.client.old_grids import LIMITS, note_limits, noted_limits
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.config.coupling import couplings
 from gridlink.config.edits.effects import other_edits, refuse_at_sight
@@ -120,10 +120,11 @@ def hand_over(folder: RunFolder, source: StoredRun, edit: Edit) -> None:
     """`source` is the folder's present state, or an earlier one."""
     draft = RunFolder(folders.draft_of(folder))
     folders.remove(draft.path)
-    note_limits(folder, source.first_own_puts())
+    limits = source.first_own_puts() | noted_limits(folder)
     try:
         manifest = replace(folder.manifest(), mask_readers=guest_mask_readers(folder))
         draft.write_manifest(replace(manifest, run=edit.write(draft)))
+        note_limits(draft, limits)
         if source.folder is folder:
             earlier_states.copy_records(source)
         draft.path.rename(folder.handover_dir)
@@ -196,7 +197,7 @@ def complete(folder: RunFolder) -> None:
             (folder.path / (folder.store_file.name + ending)).unlink(missing_ok=True)
         sync_folder(folder.path)
     stores = sorted(new.path.glob(f"{new.store_file.name}*"))
-    for path in (new.inheritance_dir, *stores, new.manifest_file):
+    for path in (new.inheritance_dir, *stores, new.path / LIMITS, new.manifest_file):
         if path.exists():
             path.replace(folder.path / path.name)
             sync_folder(folder.path)
