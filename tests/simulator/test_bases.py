@@ -1,6 +1,7 @@
 """In a job, old files of puts are written over with no sync, and a crash still takes nothing."""
 
-from itertools import product
+from functools import partial
+from itertools import count, product
 from unittest.mock import Mock
 
 import numpy as np
@@ -14,6 +15,7 @@ from gridlink.broker.state.shard_state import ShardState, freeze
 from gridlink.broker.storage import file_ring, put_log, put_writers, shard_store
 from gridlink.broker.storage.file_ring import FileRing
 from gridlink.config.spec import RunSpec
+from gridlink.plan.disk_use import LARGE_STEP, LOGGED_FILES, LOGGED_STEPS, STEPS_A_FILE
 from tests.simulator import faults, media
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.puppet import Puppet, joined, result
@@ -92,10 +94,10 @@ def test_a_mean_outlives_a_crash_though_nothing_was_synced(crashed, varying, ste
     crash_and_read_means(crashed, steps, varying)
 
 
-@pytest.mark.parametrize("count", [1, 2, 3])
+@pytest.mark.parametrize("latest", [1, 2, 3])
 @pytest.mark.parametrize("crashed", HOLDERS)
-def test_a_crashed_machine_may_have_only_its_latest_files(crashed, count):
-    crash_and_read_means(crashed, 2 * WINDOW - 5, kept=lambda numbers: numbers[-count:])
+def test_a_crashed_machine_may_have_only_its_latest_files(crashed, latest):
+    crash_and_read_means(crashed, 2 * WINDOW - 5, kept=lambda numbers: numbers[-latest:])
 
 
 @pytest.mark.parametrize("files", ["small", "large", "large, with no links"])
@@ -182,3 +184,50 @@ def test_a_base_names_the_pieces_of_all_a_shards_writers(monkeypatch, crashed):
         np.testing.assert_allclose(read(world, WINDOW), 1 + (WINDOW + 1) / 2)
 
     World(Scenario(run, homes, brokers=5, traces=True, in_job=True), 0, model=Puppet).play(script)
+
+
+@pytest.mark.parametrize("slow", HOLDERS)
+def test_either_holders_files_are_bounded_while_its_syncs_lag(monkeypatch, slow):
+    """Its writes go on, since they need only its kernel."""
+
+    def story(world):
+        name, held = HOLDERS[slow](world), []
+        store, ocean = world.brokers[name].node.replicas[HOME].store, world.ranks[OCEAN]
+        with monkeypatch.context() as patch:
+            patch.setattr(store, "append", lambda *call: held.append(call))
+            for time in range(2 * LOGGED_STEPS):
+                put = ocean.put(time, varying=True)
+                sleep(0.1)
+                if not put.done():
+                    break
+                read(world, time)
+        assert not put.done() and len(world.disks[name].puts.files()[HOME]) <= LOGGED_FILES + 2
+        for call in held:
+            world.brokers[name].turn(partial(store.append, *call))
+        result(put)
+        for later in range(time, time + LOGGED_STEPS):
+            put_steps(world, later + 2, later + 1)
+            read(world, later)
+        assert max(synced_steps(world)) <= later
+
+    play(story, checkpoint_every=1000)
+
+
+def test_an_epoch_may_have_millions_of_files(monkeypatch):
+    """With checkpoints, each writer begins a new one every two steps."""
+
+    def numbers(puts, epoch, real=put_log.PutLog.numbers):
+        return count(next(real(puts, epoch)) + 10**9)
+
+    monkeypatch.setattr(put_log.PutLog, "numbers", numbers)
+    crash_and_read_means("near", WINDOW - 3)
+
+
+def test_a_file_ends_after_four_steps_of_a_large_output_though_small_ones_are_seldom_put():
+    tally = file_ring.Tally()
+    for name in "abcdefghi":
+        tally.add(("ocean", 0, name), 100)
+    tally.reset()
+    for _ in range(STEPS_A_FILE + 1):
+        tally.add(("ocean", 0, OUTPUT), 10 * LARGE_STEP)
+    assert tally.is_urgent(STEPS_A_FILE)

@@ -9,7 +9,7 @@ from msgspec import Struct
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import ComponentSpec, OutputSpec, RunSpec
 from gridlink.config.times.periods import Interval, count_due, longest, most_periods
-from gridlink.plan.disk_use import BLOCK, LOGGED_STEPS, most_on_disk, slack
+from gridlink.plan.disk_use import BLOCK, most_logged, most_on_disk, slack
 from gridlink.plan.field_groups import planes_of, totals, width_of
 from gridlink.plan.path_choice import value_bytes
 from gridlink.plan.schedule import ShardSchedule
@@ -101,16 +101,27 @@ def worst_storage(
     for name, output in outputs.items():
         planes = sum(map(planes_of, output.fields.values()))
         row = sum(planes_of(field) * width_of(field) for field in output.fields.values())
-        rows = math.ceil(piece_bytes[name] / row)
+        rows = _rows(output, piece_bytes[name])
         fed = [coupling for coupling in readers if coupling.input.output == name]
         for coupling in (coupling for coupling in fed if coupling.reduced):
             kept = reads_kept(coupling, interval) + 1 + cuts * _kept_by_a_cut(coupling)
-            total += kept * rows * len(totals(coupling).sources) * 16
+            total += kept * _total_bytes(coupling, piece_bytes)
         pieces = 1  # The one being put.
         pieces += _shared((c, _pieces_kept(c, interval)) for c in fed)
         pieces += cuts * _shared((c, _kept_by_a_cut(c)) for c in fed if not c.reduced)
         total += pieces * rows * (row + planes)
     return total
+
+
+def _rows(output: OutputSpec, size: int) -> int:
+    return math.ceil(
+        size / sum(planes_of(each) * width_of(each) for each in output.fields.values())
+    )
+
+
+def _total_bytes(coupling: Coupling, piece_bytes: Mapping[str, int]) -> int:
+    rows = _rows(coupling.output, piece_bytes[coupling.input.output])
+    return rows * len(totals(coupling).sources) * 16
 
 
 def worst_disk(
@@ -137,7 +148,9 @@ def worst_disk(
     snapshot = ranks * (_RANK_ENTRY + blobs * _BLOB_ENTRY + digests * _DIGEST)
     step = worst_storage(spec.outputs, piece_bytes, [])
     kept = worst_storage(spec.outputs, piece_bytes, readers, cuts, interval)
-    logged = LOGGED_STEPS * (sum(piece_bytes.values()) + ranks * len(piece_bytes) * BLOCK)
+    records = sum(piece_bytes.values()) + ranks * len(piece_bytes) * BLOCK
+    means = sum(_total_bytes(c, piece_bytes) for c in readers if c.reduced)
+    logged = most_logged(records, means, ranks, tight)
     return most_on_disk(kept, snapshot, 0 if tight else slack(step)) + logs_puts * logged
 
 

@@ -172,7 +172,8 @@ class NearWrites:
             for name, rank, member in epoch.state.everyone()
             for output, stream in member.streams.items()
         ]
-        epoch.context.peer(epoch.partner).send(m.WriteBase(epoch.shard, epoch.number, before))
+        request = m.WriteBase(epoch.shard, epoch.number, before, self.writes.writers.is_full)
+        epoch.context.peer(epoch.partner).send(request)
 
     def closed(self, peer: Peer) -> None:
         self._callers.pop(peer, None)

@@ -9,14 +9,13 @@ from functools import partial
 from typing import NamedTuple
 
 from gridlink.broker.storage.put_log import PutLog
-from gridlink.plan.disk_use import MOST_FULL_FILES, STEPS_A_FILE
+from gridlink.plan.disk_use import LARGE_STEP, MOST_FULL_FILES, STEPS_A_FILE
 from gridlink.wire import messages as m
 from gridlink.wire.env import Timer
 from gridlink.wire.lines import BLOCK, File
 
 _MOST_AGE = 11
 """A base writes a piece again if its file ended more steps ago than this."""
-_LARGE_STEP = 1 << 20
 _LEAST_KEPT_FILE, _LEAST_KEPT_PIECE = 1 << 20, 8 * BLOCK
 """A smaller file is not worth a sync of its own, and one of smaller pieces has too much padding."""
 _SPARE_FILES = 4
@@ -31,29 +30,40 @@ class Tally:
     """Counts records, to tell when a file should end or a base is due."""
 
     def __init__(self) -> None:
-        self._streams: set[Stream] = set()
-        self.count = self._size = 0
+        self._streams: dict[Stream, int] = {}
+        """The size of each one's first record. `_step` is their sum."""
+        self._records = self._size = self._step = 0
 
     def add(self, stream: Stream, size: int) -> None:
-        self._streams.add(stream)
-        self.count, self._size = self.count + 1, self._size + size
+        size += BLOCK
+        if stream not in self._streams:
+            self._streams[stream], self._step = size, self._step + size
+        self._records, self._size = self._records + 1, self._size + size
+
+    def add_blob(self) -> None:
+        self._records += 1
 
     def reset(self) -> None:
-        self.count = self._size = 0
+        self._records = self._size = 0
+
+    @property
+    def count(self) -> int:
+        """Records count for more where the large outputs are put more often than the small."""
+        return max(self._records, self._size * len(self._streams) // max(self._step, 1))
 
     def records_in(self, steps: float) -> float:
         return steps * len(self._streams)
 
     @property
     def is_worth_keeping(self) -> bool:
-        return self._size >= max(_LEAST_KEPT_FILE, self.count * _LEAST_KEPT_PIECE)
+        return self._size >= max(_LEAST_KEPT_FILE, self._records * _LEAST_KEPT_PIECE)
 
     def is_due(self, steps: int) -> bool:
         return self.count >= self.records_in(steps) > 0 or self.is_urgent(steps)
 
     def is_urgent(self, steps: int) -> bool:
         """Large records have half as many steps, and wait for no tick, to take few cached pages."""
-        return self._size >= steps * _LARGE_STEP / 2 and self.count >= self.records_in(steps / 2)
+        return self._size >= steps * LARGE_STEP / 2 and self.count >= self.records_in(steps / 2)
 
 
 class _FullFile(NamedTuple):
@@ -106,7 +116,7 @@ class FileRing:
     def note_blob(self, digest: bytes) -> None:
         """The writer has been given this, for a base."""
         self._since[digest] = self.turn
-        self._tally.count += 1
+        self._tally.add_blob()
 
     def find(self, digests: Iterable[bytes]) -> tuple[set[bytes], set[bytes]]:
         """Those that a recent file has, and those that an old one has."""

@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 
 _HEADER = struct.Struct("<IQ16s")
 """The length of the head, the size of the piece, and the digest of the head."""
-_FILES_AN_EPOCH = 10**6
+_FILES_AN_EPOCH = 10**12
 
 Origin = tuple[int, int, int]
 """The job's random number, the run's history, and the epoch. A run's copy differs in the first."""

@@ -8,8 +8,7 @@ from contextlib import suppress
 
 from gridlink.broker.storage.file_ring import FileRing, Keeper
 from gridlink.broker.storage.put_log import PutLog
-
-RANKS_A_WRITER = 32
+from gridlink.plan.disk_use import RANKS_A_WRITER
 
 
 class PutWriters:

@@ -531,7 +531,7 @@ class ShardStore:
         named = sum(kept.values()) + size
         slack = min(disk_use.slack(self.changes.step), self._memory.budget, self._disk.free() // 32)
         most_waste = disk_use.most_waste(named, slack)
-        movable = {number: kept[number] for number in files - self._unmovable}
+        movable = {n: kept[n] for n in files - self._unmovable if n in kept}  # One may be gone.
         emptied = files_to_empty(self._files, movable, most_waste)
         batch.keeps = files - emptied
         renewed = {blob.digest for blob in fresh} | batch.places.keys()

@@ -33,6 +33,8 @@ class WriteBase(ToShard):
 
     before: list[tuple[str, int, str, int]]
     """By component, rank and output. Either holder's state has the earlier puts from here on."""
+    is_full: bool = False
+    """Whether near has so many files unspent that puts must wait for the disks."""
 
 
 class Sync(ToShard):
