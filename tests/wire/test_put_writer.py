@@ -27,8 +27,8 @@ class Holder:
     """Far's line has the pieces as bodies, and near's finds them in a segment."""
 
     def __init__(self, folder, is_near):
-        self.path = folder / "s.001000001.puts"
         self.log = PutLog(None, FolderDisk(folder, ".puts"), "s")
+        self.path = folder / f"s.{next(self.log.numbers(1))}.puts"
         self.lines = Lines(os.eventfd(0))
         self.lines.room = lambda: 1 << 30
         self.writer = self.lines.writer(lambda then: then())
