@@ -1,6 +1,6 @@
 """A rank stops at each point of a commit or of a read in turn, while something else happens."""
 
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from itertools import count
 from unittest.mock import patch
 
@@ -13,6 +13,7 @@ from tests.simulator import faults, mutations
 from tests.simulator import step_mutations as without
 from tests.simulator.broker import Peer
 from tests.simulator.clock import Breach, sleep
+from tests.simulator.native import NativeSystem
 from tests.simulator.port import Port
 from tests.simulator.preemption import BUILD, CALLS, COMMIT, READ, freeze_at, interrupt_at
 from tests.simulator.scenario import INPUT
@@ -152,6 +153,21 @@ def its_neighbour_goes_back(world, _):
         sleep(0.2)
 
 
+@contextmanager
+def without_news():
+    """Neither a native call nor the thread that attends its puts sees what near has said."""
+
+    def watch(system, wire, events, real=NativeSystem.watch):
+        if wire.connection.segment is None:
+            real(system, wire, events)
+
+    with (
+        patch.object(Port, "descriptors", lambda *_: ()),
+        patch.object(NativeSystem, "watch", watch),
+    ):
+        yield
+
+
 def in_a_read(meanwhile, delivery="bundled", time=3, news_is_late=True):
     def reach(world):
         air = after(world, AIR, "put", time, pause=True)
@@ -167,7 +183,7 @@ def in_a_read(meanwhile, delivery="bundled", time=3, news_is_late=True):
     scenario.timeouts = (None,)
     # The news of that restart would end a native get. It may as well come only after the get.
     is_late = news_is_late and meanwhile is its_neighbour_goes_back
-    with patch.object(Port, "descriptors", lambda *_: ()) if is_late else nullcontext():
+    with without_news() if is_late else nullcontext():
         return at_each_point(scenario, reach, READ, meanwhile)
 
 
