@@ -58,6 +58,9 @@ not, or `recover = "together"` would revive it at each crash.
   An edit is refused while such a read is really owed.
 - **A deadlock lost an innocent member.** Every rank that waits gets `Deadlock`, so the first to exit was blamed. It now ends the job.
 - **A guest archiver could miss its last read in silence.** At a stop it asked whether all parts of that read were saved, and a lost member's never are.
+- **One member's early close ended the archive of all, and the job gave 0.** A reader takes any member's close for the end of its input.
+  A rank that closes short of the same rank of another member now fails its member. Comparing with `run.end` was rejected: a run may have none,
+  and members that all stop early would be lost one by one.
 - `--monthly` with `across` is refused. The month's mean of daily spreads is not the spread of the monthly means, and the totals have no members.
 
 Eight further trials killed a broker, or the whole job, between the decision and a few seconds after the rewind. Every read and file was right.

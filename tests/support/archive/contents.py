@@ -23,5 +23,5 @@ def held(path):
 def contents(run_folder):
     """By name, without the files that were taken back."""
     archive = Path(run_folder) / "archive"
-    found = {str(file.relative_to(archive)): file for file in archive.glob("**/*_2030*.nc")}
+    found = {str(file.relative_to(archive)): file for file in archive.glob("**/*.nc")}
     return {name: held(file) for name, file in found.items() if "rewound" not in name}
