@@ -119,6 +119,7 @@ Read these first, in this order. The sections below list every entry, by subject
 - [For durability, a scheduler's job is one machine](a-job-is-one-machine.md)
 - [A launched rank is running, finished or missing](running-finished-or-missing.md)
 - [Finished is a record](finished-is-a-record.md)
+- [What the viewer says of a job's end, and whom it blames](how-a-job-ended.md)
 - [One policy for supervision](one-policy.md)
 - [Slurm under the policy](slurm-under-the-policy.md)
 - [Ranks that join before their broker](ranks-before-their-broker.md)
