@@ -65,6 +65,26 @@ not, or `recover = "together"` would revive it at each crash.
 
 Eight further trials killed a broker, or the whole job, between the decision and a few seconds after the rewind. Every read and file was right.
 
+## Fifty members of 16 ranks
+
+The target was at most 1.2 times the processor time of a member alone. **It is missed: 1.46, 1.63 and 1.39.** These are three runs of
+`benchmarks.ensemble --steps 96` on 32 otherwise idle cores, with `recover = "together"`. No value was wrong. Times are in ms for a member and step.
+
+| | Alone | One of 50 |
+| --- | --- | --- |
+| The member's ranks | 7.7, 6.5, 7.2 | 14.0, 13.2, 12.9 |
+| Brokers | 7.1, 6.0, 7.0 | 7.3, 6.9, 6.6 |
+| The two shared ranks | Not counted | 0.35, 0.33, 0.33 |
+| Share of the members' calls that were native | 1.00 | 0.91 |
+
+The brokers' cost stays level, and the ranks' nearly doubles. Two causes are likely, and neither has been measured alone. Alone, a rank has a core
+and warm caches, while one of 802 shares its core with 24 others. And 9% of the calls left the native path, probably since they came late.
+To tell them apart, bind the member alone to one core. Synced puts (`--synced`) have run only at a tiny size.
+
+A first attempt did not end within 110 s. A profile of 50 members of 2 ranks had 35% of the brokers' samples in `most_cuts`, which the
+coordinator worked out again for each component that joined. With that cached, the brokers' time until the first timed step fell from 20 s to 12 s.
+With 16 ranks it is still 77 to 100 s, which has not been profiled.
+
 ## Left as it is
 
 A bug that all members share loses one after the other, each with a rewind, until too few are left. Telling that apart from
