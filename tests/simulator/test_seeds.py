@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulator import mutations, variety
+from tests.simulator import mutations, unclean, variety
 from tests.simulator.clock import Breach
 from tests.simulator.nemesis import simulate
 
@@ -66,9 +66,15 @@ def test_a_seed_sends_the_same_messages_at_the_same_times_in_any_process():
     assert histories("1") == histories("2")
 
 
-@pytest.mark.parametrize("mutation", ["unpinned_slots", "checkpoints_are_not_synced"])
-def test_random_faults_alone_find_a_missing_rule(mutation, monkeypatch):
-    getattr(mutations, mutation)(monkeypatch)
-    with pytest.raises(Breach):
+@pytest.mark.parametrize(
+    ("mutation", "faults"),
+    [("unpinned_slots", simulate), ("checkpoints_are_not_synced", unclean.simulate)],
+    ids=["unpinned_slots", "checkpoints_are_not_synced"],
+)
+def test_random_faults_alone_find_a_missing_rule(mutation, faults, monkeypatch):
+    """Only an unclean end shows a missing sync, and few of the plain seeds have one in time."""
+    with monkeypatch.context() as patched, pytest.raises(Breach):
+        getattr(mutations, mutation)(patched)
         for seed in range(200):
-            simulate(seed)
+            faults(seed)
+    faults(seed)  # With the rule, that seed holds.
