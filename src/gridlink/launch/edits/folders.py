@@ -11,7 +11,7 @@ from gridlink.util.durable import sync_file, sync_folder
 from gridlink.wire.folder import RunFolder
 
 _MADE = re.compile(
-    r"run\.json|maps\.json|cluster\.sqlite(-\w+)?"
+    r"run\.json|maps\.json|old-grid-limits\.json|cluster\.sqlite(-\w+)?"
     r"|data(/[^/]+(/[^/]+\.shard)?)?"
     r"|inheritance(/[^/]+(/(bequest|\d+)(\.copy)?)?)?"
     r"|(.*/)?\.([^/]+\.[0-9a-f]{8}|nfs\w+|DS_Store)"
