@@ -111,6 +111,18 @@ Two ways are untried. The rank could write near's copy while the piece is in its
 - **A slow `open` kept an ended epoch's pieces in memory.** Three of 350 random seeds found it.
 - **The first test could not fail.** With a base and a fold every eight steps, no base named a piece.
 
+## What a second reader found
+
+No put was lost in use, and no value was wrong. [The second reading](second-readings/logs-of-puts.md) lists what was tried.
+
+| Finding | Fix |
+| --- | --- |
+| Only far counted its unspent files. Since each holder frees its own, near's grew for as long as its syncs lagged | Near says so when it asks for a base, and puts are then synced |
+| An epoch had a million numbers for its files, and a start ignored later ones, with their puts. With checkpoints and four writers that is 500,000 steps | It has 10¹² |
+| Steps were counted in records. One large output beside nine small ones that were seldom put took 80 steps of files | Records count by their size too. It takes 15 |
+| `plan` counted 48 steps. Pieces of 130 kB took 72, since a small file ends only at a tick. Six means took 86, since each file may get their totals | `plan` counts both. Ending small files sooner would cost a turn of Python every four steps, and was not tried |
+| A crash during the removal of an old copy left a log that named a missing file. The next snapshot raised `KeyError` | The snapshot leaves that piece to be fetched. Linked files made it likelier, and `--first 313006 --unclean --job --harsh` found it |
+
 ## What is checked
 
 | | |

@@ -94,13 +94,18 @@ def check_message(world, end, message):
 def _steps_unreleased(world, state, component, rank):
     """Logs of puts have no releases, so a shard that has applied them keeps more until those come.
 
-    A new life makes no new put before that. One that has outlived both its holders may.
+    A new life makes no new put before that. One that has outlived both its holders may use up its
+    old credit.
     """
     stream = state.members[component][rank].streams.get(OUTPUT)
     if not (stream and state.recovered and world.scenario.in_job):
         return 0
-    recovered = world.recovered_puts.setdefault((state.generation, component, rank), stream.next)
-    return LOGGED_STEPS if stream.next <= recovered or "abort" in world.faults else 0
+    aborts = world.faults.count("abort")
+    key = state.generation, aborts, component, rank
+    recovered = world.recovered_puts.setdefault(key, stream.next)
+    fed = (c for c in state.couplings.values() if c.producer == component)
+    credit = max(((reads_kept(c) + 1) * c.at_longest().input.every for c in fed), default=0)
+    return LOGGED_STEPS if stream.next <= recovered + credit * bool(aborts) else 0
 
 
 def check_retention(world):

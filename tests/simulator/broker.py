@@ -131,6 +131,7 @@ class Broker(Process):
     def writer(self):
         self._writers = [each for each in self._writers if not each.writer.is_closed]
         self._writers.append(thread := WriterThread(self))
+        self._world.writers.add(thread.writer)
         return thread.writer
 
     def rouse(self):

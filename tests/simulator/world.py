@@ -5,6 +5,7 @@ import traceback
 from functools import partial
 from itertools import count
 from random import Random
+from weakref import WeakSet
 
 from gridlink import errors
 from gridlink.cluster import membership
@@ -48,7 +49,7 @@ class World:
         self.rank_lives = []
         self.watchers = []
         """Each is told the rank, call and time of whatever a rank has just done."""
-        self.faults = []
+        self.faults, self.writers = [], WeakSet()
         self.recovered_floors, self.recovered_puts = {}, {}
         self.rotted = self.spoiled = False
         self.rotten_writes = []
@@ -97,6 +98,9 @@ class World:
                     raise Breach("exception", text) from error
                 finally:
                     self.clock.end()
+                    for writer in self.writers:  # Its lines hold it, unseen by the collector.
+                        writer.soon, writer.segments = None, {}
+                        writer.waiting.clear()
         finally:
             gc.unfreeze()
             gc.enable()
