@@ -79,6 +79,7 @@ def _commit_looks_and_then_stores(real, segment, put):
 
 @around(Channel, "flush")
 def commit_trusts_a_dead_holder(real, channel):
+    channel.take_parts()  # C may have queued the doorbell.
     is_doorbell = any(isinstance(message, m.Committed) for message, _ in channel.unsent)
     try:
         return real(channel)
