@@ -99,3 +99,8 @@ Seed 158 first broke the third: a rank was restarted after its machine had been 
 others wait for, so the check now counts half of `lost` without a network as a fault of that rank's component.
 
 The simulator's older worlds still restart ranks by themselves. Their faults choose the moment and the values of each new life, which a policy would not.
+
+## A share's pause
+
+A share reports one machine, so the rule for a user's workstation applied to it, and a crash that repeated ended the job at once. It now gets the pause too.
+With three real shares, with and without `together`, a rank that crashed twice alike went on at its third try, and one that always crashed gave 1 on every machine after three.

@@ -1,6 +1,7 @@
 """The coordinator's policy, one row at a time, with a launcher that only obeys."""
 
 import logging
+from functools import partial
 from math import inf
 from unittest.mock import Mock
 
@@ -221,6 +222,15 @@ def test_a_spell_of_file_errors_is_outwaited(spares):
         sicken(world, "m4", LOST / 2 - 2)
 
     assert job(story, spares=spares).launcher.status == 0
+
+
+def test_a_share_outwaits_such_a_spell_though_it_knows_only_its_own_machine(monkeypatch):
+    def story(world):
+        after(world, OTHER, "checkpoint", 4)
+        sicken(world, world.ranks[OTHER].machine, LOST / 2 - 2)
+
+    monkeypatch.setattr(launching, "JobTerms", partial(launching.JobTerms, share="0/1"))
+    assert job(story, one_machine=True).launcher.status == 0
 
 
 @pytest.mark.parametrize(("one_machine", "tries"), [(False, 3), (True, 2)])

@@ -142,8 +142,12 @@ def _alike(turn: Turn, crash: Crashed) -> list[Crashed]:
 
 
 def _pause(turn: Turn) -> float:
-    """On one machine the user is near, and would rather hear of a bug at once."""
-    return turn.run.lost / 2 if len(turn.facts.machines) > 1 else 0.0
+    """On one machine the user is near, and would rather hear of a bug at once.
+
+    A share reports only its own machine, but is one of several.
+    """
+    is_alone = len(turn.facts.machines) <= 1 and not turn.record.terms.share
+    return 0.0 if is_alone else turn.run.lost / 2
 
 
 def _restarted(task: TaskRecord) -> str:
