@@ -10,6 +10,7 @@ No test is rerun until it passes, and none is taken out of the suite.
 | --- | --- | --- |
 | `test_and_if_the_copies_of_mpirun_each_spread_over_the_job` | The product's. Copies of `mpirun` crash by themselves before any rank starts, in 2 jobs of 12. The launcher looked for the refusal only in a task's first start, so it then restarted the task five times, and never gave the remedy | It looks in every start. A new test makes each copy crash once |
 | `test_a_sound_cluster_passes`, and any test that starts MPI by `srun` | Slurm's, below | The tests' cluster sets `SLURM_PMIX_FENCE=tree`, and the manual says so |
+| `test_a_guest_archiver_gives_0_only_if_it_has_every_saved_read` | The product's. The archiver was frozen just as it asked for the run's past. The run stopped meanwhile, and it then waited `timeouts.stalled` for a coordinator | That question ends when the folder says that the run has stopped, and the folder answers it. A new test stops the run at that moment |
 
 ## A crash in `MPI_Init`
 
@@ -22,5 +23,7 @@ By default Slurm uses a ring for some fences and a tree for others, which may be
 | The default | 3 | 598 |
 | `SLURM_PMIX_FENCE=tree` | 0 | 592 |
 | `SLURM_PMIX_DIRECT_CONN=false` | 0 | 573 |
+| The default, in a second trial | 19 | 1,566 |
+| `SLURM_PMIX_FENCE=tree`, beside it | 0 | 1,550 |
 
-The second changes how a step meets a lost node, so the first was taken. Gridlink does not set it for users: a site chooses its fence, and the policy restarts such a rank.
+The first trial alone could have been chance, one time in eight. `SLURM_PMIX_DIRECT_CONN` changes how a step meets a lost node, so the fence was taken. Gridlink does not set it for users: a site chooses its fence, and the policy restarts such a rank.
