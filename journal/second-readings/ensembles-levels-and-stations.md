@@ -29,5 +29,5 @@ precision, and masks differed by member and step. Most runs were inside a job.
 ## Left as it is
 
 - Layers are cut exactly. If an edge in single precision is 0.30000001 and the wanted bound 0.3, the next layer gets a sliver of 3e-8 of it. Below a
-  sea floor that layer then has a value, with that fraction.
+  sea floor that layer then has a value, with that fraction. This was mended afterwards: such an edge now stands for the bound, as a level does.
 - Where two source levels coincide with a wanted one, the first in the column is taken, even if only the second is valid.

@@ -138,6 +138,19 @@ def test_a_level_lies_on_its_own_float32():
     assert (exchange(read, dtype="float32").read(put)["t"][0].filled(0) == 5).all()
 
 
+@pytest.mark.parametrize("floor", [0.3, 0.7], ids=["rounded up", "rounded down"])
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_layer_ends_at_its_own_float32(floor, order):
+    t, edge = np.ma.masked_all((7, GRID.size), np.float32), np.array([0, floor, *range(1, 7)])
+    t[0] = 5
+    put = columns(0, "float32") | {"t": t[::order]}
+    put["edge"][:] = edge[::order, None]
+    read = f'fields.t.levels = {{ bounds = [0, {floor}, 2], along = "edge" }}'
+    values, fractions = exchange(read, dtype="float32").read(put)["t"]
+    assert (values[0].filled(0) == 5).all() and (fractions[0] == 1).all()
+    assert np.ma.getmaskarray(values[1]).all()
+
+
 def test_a_vectors_layers_count_only_where_both_components_are_valid():
     fields = FIELDS + 'fields.v = { units = "K", levels = 7 }\nvectors = [["t", "v"]]'
     layers = f'levels = {{ bounds = {BOUNDS}, along = "edge" }}'

@@ -57,6 +57,15 @@ INLINE void prefetch(const char *tile, int width) {
     for (int at = 0; at < TILE * width; at += LINE) __builtin_prefetch(tile + at);
 }
 
+/* An edge in single precision that is a wanted bound, rounded, stands for that bound. */
+INLINE void undo_rounding(const Job *job, double *restrict edges) {
+    for (size_t j = 0; j < job->bounds; j++) {
+        double wanted = job->wanted[j], rounded = (float)wanted;
+        for (size_t row = 0, rows = (rounded != wanted) * job->rows; row < rows; row++)
+            edges[row] = edges[row] == rounded ? wanted : edges[row];
+    }
+}
+
 VECTORISED static void load_heights(Job *job) {
     const Block *piece = &job->piece;
     size_t rows = job->rows;
@@ -73,6 +82,7 @@ VECTORISED static void load_heights(Job *job) {
             if (k + 1 < job->heights) prefetch(piece->values[job->along + k + 1] + job->start * plane.width, plane.width);
             if (plane.width == 8) memcpy(now, values, rows * 8);
             else for (size_t row = 0; row < rows; row++) now[row] = load(values, row, 4);
+            if (plane.width == 4 && job->layers) undo_rounding(job, now);
             for (size_t row = 0; mask && row < rows; row++) now[row] = mask[job->start + row] ? now[row] : NAN;
         }
         for (size_t row = 0; row < rows; row++) {
