@@ -29,3 +29,8 @@ So waits that lead back to a component excuse it only if another on the way has 
 - Seven fresh seeds of `tests.chaos.supervised` and `tests.chaos.rewinds`, five of them with shares, and 84 of the simulator's launched seeds.
 
 Under `--share` a crash that repeats gets no pause, since a share's record knows only one machine. So a short spell of file errors can still end such a job with 1.
+
+## The viewer's headlines
+
+Three tests that run under `up` and `down` now expect "closed their links" in place of "has finished". They are as strict: each wants one exact headline, and nothing there records a finish.
+The test of a recovery together still wants "steps are abandoned". It now also wants the page to follow the new viewer, and to drop the abandoned day.
