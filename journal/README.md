@@ -288,6 +288,7 @@ Read these first, in this order. The sections below list every entry, by subject
 | [straight-edges](paths/straight-edges.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
 | [strays-by-the-runs-corners](paths/strays-by-the-runs-corners.patch) | [`conserve` after a runoff map](bugs/methods-08-conserve-after-a-runoff-map.md) |
 | [ties-and-seams-as-in-oasis](paths/ties-and-seams-as-in-oasis.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
+| [timing-and-tracing-one-host](paths/timing-and-tracing-one-host.patch) | [The step's figures](step-figures.md), [Where the time goes](where-the-time-goes.md) |
 | [tracing-the-second-table](paths/tracing-the-second-table.patch) | [Where the time goes](where-the-time-goes.md) |
 | [tracing-the-whole-job](paths/tracing-the-whole-job.patch) | [Where the time goes](where-the-time-goes.md) |
 | [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |

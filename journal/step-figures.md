@@ -5,6 +5,68 @@ has the commands, and the figures of I and later. Times are in ms, and every run
 
 ## The figures of 0.8.0
 
+O timed 53301f59, 0.7.0 (8ee006c2) and YAC 3.21 in turns, under N's driver, with 96 timed steps. YAC ran within 0.7.0's turns. No turn was a warm-up, but most of the machine's memory
+was touched once before the first. [A patch](paths/timing-and-tracing-one-host.patch) has the scripts. 0.7.0 has no `lost_reads`, so its runs serve both the rows for `"accept"` and those for the default.
+
+| Whole job | 0.8.0 | 0.7.0 | Ratio of medians | Side by side |
+| --- | --- | --- | --- | --- |
+| In a job, `"accept"` | 57.4, 59.1, 62.5 | 414.8, 399.6, 429.7 | 0.14 | 0.14, 0.15, 0.15 |
+| In a job, the default `"fail"` | 101.3, 126.6, 111.8 | The same | 0.27 | 0.24, 0.32, 0.26 |
+| In a job, `"accept"`, 128 ranks to a broker | 75.0, 76.0, 81.6 | Not timed | | |
+| `together` | 44.2, 44.8, 47.8 | 63.1, 59.2, 66.7 | 0.71 | 0.70, 0.76, 0.72 |
+| `together`, 128 ranks to a broker | 53.0, 56.9, 59.2 | 79.8, 67.0, 74.4 | 0.76 | 0.66, 0.85, 0.80 |
+| `together`, 29 ranks | 30.9, 33.5, 29.1 | 31.6, 28.8, 30.6 | 1.01 | 0.98, 1.16, 0.95 |
+| Outside a job, `"accept"` | 44.4, 47.9, 42.9 | 108.5, 102.7, 113.4 | 0.41 | 0.41, 0.47, 0.38 |
+| Outside a job, the default `"fail"` | 96.3, 105.8, 90.1 | The same | 0.89 | 0.89, 1.03, 0.79 |
+
+YAC took 57.4, 56.4 and 64.1 with 977 ranks, and 28.8, 28.2 and 30.2 with 29.
+
+| Small cases | 0.8.0 | 0.7.0 | Ratio of medians | Side by side |
+| --- | --- | --- | --- | --- |
+| `exchange small --steps 100` in a job, with `"accept"`: p50 | 5.88, 5.71, 5.88 | 41.36, 38.67, 42.67 | 0.142 | 0.142, 0.148, 0.138 |
+| Its p99 | 8.52, 7.60, 8.64 | 59.44, 66.63, 70.13 | 0.13 | 0.14, 0.11, 0.12 |
+| `critical_path --steps 80 --together`: added p50 | 7.73, 9.05, 6.68 | 7.65, 7.21, 8.81 | 1.01 | 1.01, 1.26, 0.76 |
+| Its p99 | 19.68, 22.35, 17.60 | 19.47, 17.40, 20.57 | 1.01 | 1.01, 1.28, 0.86 |
+| Its ranks' processor time | 173, 190, 162 | 186, 173, 200 | 0.93 | 0.93, 1.10, 0.81 |
+| The same with `--lagged --no-wait`: added p50 | 8.21, 5.89, 5.57 | 6.03, 7.31, 8.89 | 0.81 | 1.36, 0.81, 0.63 |
+| Its p99 | 16.44, 16.91, 16.17 | 16.20, 18.86, 19.28 | 0.87 | 1.01, 0.90, 0.84 |
+| Its ranks' processor time | 201, 183, 175 | 176, 194, 213 | 0.94 | 1.15, 0.94, 0.82 |
+
+0.7.0's Python ran the new `critical_path`, and its own `exchange`.
+
+| Measure | Over | Ratio of medians | Side by side | Must | Aim |
+| --- | --- | --- | --- | --- | --- |
+| In a job, `"accept"` | 0.7.0 in a job | 0.14 | 0.14, 0.15, 0.15 | 0.25: met | |
+| Outside a job, `"accept"` | 0.7.0 with `together` | 0.70 | 0.70, 0.81, 0.64 | 1.1: met | |
+| `exchange small` in a job, p50 | 0.7.0 | 0.142 | 0.142, 0.148, 0.138 | 0.15: met | |
+| In a job, `"accept"` | YAC | 1.03 | 1.00, 1.05, 0.98 | 1.0: **missed**, within the noise | 0.7 |
+| The same, 128 ranks to a broker | YAC | 1.32 | 1.31, 1.35, 1.27 | 1.1: **missed** | 0.8 |
+| `together` | YAC | 0.78 | 0.77, 0.79, 0.75 | 0.7: **missed** | 0.5 |
+| `together`, 128 ranks to a broker | YAC | 0.99 | 0.92, 1.01, 0.92 | 0.85: **missed** | 0.6 |
+| `together`, 29 ranks | YAC | 1.07 | 1.07, 1.19, 0.96 | 1.0: **missed**, within the noise | 0.85 |
+| In a job, the default `"fail"` | YAC | 1.95 | 1.76, 2.24, 1.74 | None | |
+| The critical path, added p50 and p99 | 0.7.0 | 1.01 and 1.01 | Above | No worse: a tie | |
+| Lagged, added p50 | 0.7.0 | 0.81 | 1.36, 0.81, 0.63 | 0.9: **not shown**, since the ranges overlap | 0.5 |
+
+**Working models** had one run, the last of all, with no 0.7.0 beside it: `benchmarks.working --in-job --step-seconds 2 --steps 48`. Its one checkpoint came in the last step.
+
+| Figure | Result | Must | Aim |
+| --- | --- | --- | --- |
+| Overhead, with its 95% interval | 3.0 ± 4.5%, and 23% at the p99 | 5%: **not shown** | 3% |
+| The null control; the control with 2% more work | −0.4 ± 3.6%; −0.2 ± 4.6% | | |
+| Processor time in ranks; in brokers | 1,349; 3,329 | | |
+| Their sum, over the 10 s that 0.7.0 took on another day | 0.47 | 0.35: **missed** | 0.2 |
+
+- The cores waited 3.5, 2.8 and 3.1 s for the host in 0.7.0's turns, and 1.8, 1.6 and **215** s in the new code's. Of those, 214 s fell in the 226 s of the working models. No other case lost more than 2 s.
+- So the overhead needs 96 steps on a quiet host. This run could not even see its own control of 2%.
+- A disturbed run had suggested that the critical path went from 9.4 to 15.4. That did not repeat.
+- **The default reader doubles the step,** in a job and outside one. [Its entry](the-default-reader.md#the-product-is-slower-than-the-trial) has the suspects.
+- A job adds 14 ms to `together`'s step with 16 ranks to a broker, and 19 with 128. [The cores are 96% busy](where-the-time-goes.md#the-third-table-in-a-job-on-one-host), so only less work can shorten it.
+- Not timed in O: a job with checkpoints and no work, `"prevent"`, forced packets, the critical path with the default reader, the bindings, failover and `benchmarks.wide`.
+- A first start gave no figure. Its trial of YAC had 60 s, and YAC needs 45 to 58 s even for 29 ranks, nearly all outside the timed steps.
+
+## Sitting N: before the logs of puts
+
 N timed 6496d097, 0.7.0 (8ee006c2) and YAC 3.21 in turns, and no turn was a warm-up. All three ran under one separate driver of `benchmarks.whole_job`'s job, with 96 timed steps.
 YAC ran at the end of 0.7.0's turns. 0.7.0 has no `lost_reads`, so its two rows outside a job are the same runs.
 
@@ -29,10 +91,10 @@ YAC took 53.8, 55.9 and 58.5 with 977 ranks, and 35.5, 29.7 and 31.1 with 29.
 | `together`, 29 ranks | YAC | 1.07 | 0.85, 1.12, 1.11 | 1.0: **missed**, within the noise | 0.85 |
 
 - The cores waited **96**, 2 and 3 s for the host in 0.7.0's turns, and 1, 1 and 2 s in the new code's. That probably explains 0.7.0's 95.7, which was the first run of all.
-- Puts in a job are still synced. [The logs that would end that](rings.md) are a patch.
+- Puts in a job were still synced. [The logs that ended that](rings.md) came later.
 - **The default `"fail"` is a third slower than 0.7.0, in every turn.** [Its cause](horizons-in-place-of-digests.md#what-it-costs) is probably the call to near in each get, which also keeps the get from being native.
 - Not timed in N: a job with 128 ranks to a broker, `"prevent"`, forced packets, `exchange small`, the critical path, working models, the bindings, failover and `benchmarks.wide`.
-  The manual's figure for forced packets is from [the native calls' entry](native-calls.md#gets-that-gave-up-on-their-packets).
+  The figure for forced packets was then that of [the native calls' entry](native-calls.md#gets-that-gave-up-on-their-packets).
 
 [Sixty separate machines](where-the-time-goes.md#against-070-on-the-same-machines) showed less processor time than 0.7.0, but no shorter step.
 

@@ -320,3 +320,49 @@ A round trip took 1.3 ms.
 - In the third pair about half of the machines were slow, under both releases.
 
 Machines with cores of their own are needed to settle the case outside a job. What could lower the roofline itself is a shorter second copy, or [sending rows before it](rows-before-their-piece.md).
+
+## The third table: in a job, on one host
+
+Commit 53301f59 ran `benchmarks.whole_job --in-job --accept` three times, in [sitting O](step-figures.md#the-figures-of-080). That is the full 977 ranks, with no synced put, no work and no checkpoint.
+**Its 62 machines are simulated on one host of 32 cores,** with one disk and loopback. The shares are therefore of that host's cores, and the table cannot be compared with the first two.
+Figures are means of the three runs. They count the 61 machines that have models' ranks, and a machine has finished when all of those have.
+
+| | Start | Join and planning | Ten steps to warm up | A step | Closing |
+| --- | --- | --- | --- | --- | --- |
+| From | The benchmark's start | The last call of `join` | The last first frame | The last rank's end of the step before | The last step's end |
+| Until | Ranks call `join` | Their first frames | Their tenth step's end | Their last get returns | Their links are closed |
+| **It took** | **3.5 s** | **1.54 s** | **693 ms** | **61 ms** | **1.54 s** |
+| In each run | 3.6, 3.5, 3.3 | 1.57, 1.55, 1.51 | 673, 734, 673 | 60.7, 62.2, 60.2 | 1.51, 1.46, 1.64 |
+| **The limit** | Not counted | Not counted | 320 ms | **32 ms** | Not counted |
+| Times the limit | | | 2.2 | 1.9 | |
+| Half of the machines had finished | 2.7 s | 1.09 s | 611 ms | −15 ms | 1.40 s |
+| 90% had | 3.3 s | 1.22 s | 664 ms | 41 ms | 1.47 s |
+| The last had | 3.5 s | 1.54 s | 693 ms | 61 ms | 1.54 s |
+| The long tail | 0.15 s | 0.32 s | 30 ms | 20 ms | 0.07 s |
+| A put: p50, p99, worst, ms | | | | 13, 73, 237 | |
+| A get: p50, p99, worst, ms | | | | 15, 106, 244 | |
+| **Shares of the cores' time up to the 90%** | | | | | |
+| Computing in processes | 31% | 59% | 54% | 63% | 10% |
+| In the kernel, with sends and writes to cached pages | 28% | 18% | 38% | 28% | 17% |
+| Interrupts, which deliver loopback's packets | 1% | 1% | 3% | 5% | 1% |
+| Waiting for the disk | 1% | 2% | 0% | 0% | 60% |
+| Idle | 39% | 21% | 4% | 4% | 13% |
+| Steal | 0% | 0% | 0% | 0% | 0% |
+| **Why the last was last** | Probably forked last | Not traced | Not traced | It waited for a core or for others | Not traced |
+
+The phases add up to 13.1 s, of which the 96 steps are 5.9 s. The ranks' exits, `down` and removing the folder took another 3.6 s. The brokers' start is 2.0 s of the first phase, and is not in its shares.
+
+**The limit** is [the bare probe's 30 ms](the-step.md) for this job on such a host, and [2.2 ms for the writes](bases.md#the-roofline) to the logs of puts. Neither was measured again.
+
+- **The cores are busy, so each must be given less to do.** A step takes 884 ms of processor time in ranks and 968 ms in brokers. On 32 cores that is 58 of its 61 ms. The brokers write 2.33 bytes for each byte put.
+- **A rank mostly waits.** It spends 26% of its time in its put, and 73% in its gets. It runs for 1.5% of the time, queues for a core for 16%, and sleeps for the rest, until holders or partners have had their turns.
+- **The tail is no idle time.** The shares are the same over the whole step as up to the 90%. No sum ends a step, so half of the machines have finished it 15 ms before the last has finished the one before.
+- **No one machine is the slow one.** The most frequent was last in 13 to 16 of 96 steps. The last rank was the atmosphere's in 125 of 288 steps, the ocean's in 85 and the ice's in 78. The ice has only 7% of the ranks,
+  so it is last four times as often as its share. It reads from both other models.
+- **Steps vary.** Their p50 was 52, 55 and 55 ms, their p90 91, 92 and 90, and the worst 232, 138 and 136.
+- **Closing waits for the disk,** probably since the last steps are synced then.
+
+**What stands in the way** of half of YAC's 57 ms is processor time. That would be 920 ms for a step, half of today's, and is about the probe's own figure. A job's logs cost 15 ms of the step: outside a job it takes 44.
+[The entry on bases](bases.md#the-roofline) has two untried ways to save their copies. With the default `lost_reads` the step takes 112 ms, and that case was not traced.
+
+[Throwaway scripts](paths/timing-and-tracing-one-host.patch) noted the time around each call, read each rank's `schedstat`, and sampled `/proc/stat` about every 5 ms. Without them, and under the separate driver, the step took 59 ms.
