@@ -95,5 +95,6 @@ the whole command, if it is optional, or if 137, which stands for no status, is 
 - If a job of shares fails or is stopped from outside, a guest archiver on a machine that keeps no last status cannot tell that it had reads left. That job does not give 0.
   The stop's note cannot tell it in time: a broker writes that as it exits, and a live archiver may hear of the stop before.
 - A daemon of `multiprocessing` that is killed after its close is not noticed. If it is a pool's worker with a task in hand, the pool waits for ever, so no job gives 0.
+  A pool sends SIGTERM and the kernel SIGKILL, but noting which came needs a signal handler in the user's process, and `Process.kill` is a right use too.
 - While a step that lacks a task still runs, its partners wait for `stalled`. The rule speaks only of tasks that have ended.
 - A rank that restarts after checkpoints have passed it lacks the reads that it made after its own last checkpoint. It sees `link.detached`, and `next_time` says where it stopped.

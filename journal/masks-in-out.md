@@ -38,7 +38,7 @@ The search took 8 ms with xarray loaded. A get with no such holder pays one refe
 does not count as a holder, an own mask is made a view.
 
 The same search ends a needless refusal. `np.ma.array(plain[1:-1])` has the same objects as a maskless `big[1:-1]`, but no other masked array has its values.
-It is searched for once, at its first missing cell. After `gc.freeze` the search cannot see all arrays, so that array is refused as before.
+It is searched for once, at its first missing cell.
 
 **Borrowers.** At first only the holders of the very mask object got copies. An array that was given `mask=sst.mask`, or a slice such as `(-sst)[0]`, holds a
 view of it, as `sst[0]` does, and so it followed later gets. Now any doubt leads to the search, and whatever shares the mask but not the values gets a copy.
@@ -49,7 +49,15 @@ view of it, as `sst[0]` does, and so it followed later gets. Now any doubt leads
 | A name for `sst.mask`, or a borrower at each step | One for each get, however many fields it has. A name may be lent at any time, and no count shows that |
 | A frame's field as `out` | The same, since its mask lies in one buffer with other fields |
 
-**What stays.** A borrower that `gc.freeze` has hidden follows later gets. It must have been made after the first get and before the freeze.
+**After `gc.freeze`.** The collector's search skips frozen objects, so a frozen borrower went on following later gets. A search now notices a freeze, since it
+misses an object of its own. It then thaws the heap, keeps weak references to the masked arrays, and freezes it again.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the get | It stops the ordinary loop in any program that freezes its imports |
+| Thaw and freeze at each search | Every step would freeze that step's cyclic garbage for good |
+| Walk from the modules and the stacks | It misses what only C code holds |
+| Thaw and freeze once for each of the program's own freezes | Chosen. What was made between that freeze and the first search is frozen too |
 
 ## A date that lags
 

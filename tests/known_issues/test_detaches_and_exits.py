@@ -8,8 +8,10 @@ from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.support.etcd.seeds import etcd_or_skip
+from tests.support.launch.hidden_exits import KILL
 from tests.support.launch.machines import frozen_while_the_run_ends
 from tests.support.launch.runs import free_seeds, start_machine
+from tests.support.launch.scripts import job, with_reader
 from tests.support.rewind.together import ARCHIVE, TOGETHER
 from tests.support.stories import GRID, check, model, pair, put
 from tests.support.verdict import open_bug, outcome, promised
@@ -95,3 +97,20 @@ def test_the_last_cut_is_kept_by_a_model_that_a_detach_lets_run_ahead(start_run)
     with run.join("ocean", grid=GRID) as ocean, run.join("archiver", grid=GRID) as archiver:
         put(ocean, 50, 60)
         check(archiver.get("ocean", 60), 50)
+
+
+@open_bug("killed-daemon")
+def test_a_daemon_that_is_killed_after_its_close_has_crashed(start_run):
+    air = f"""
+        import multiprocessing
+        def work():
+            with join() as link:
+                for t in range(link.next_time("ocean"), 200, 10): link.get("ocean", t)
+            once("crashed") and {KILL}
+            once("summary")
+        (worker := multiprocessing.get_context("fork").Process(target=work, daemon=True)).start()
+        worker.join()
+    """
+    output = job(run := with_reader(start_run, air)).result()
+    assert (run.path / "crashed").exists()
+    promised((run.path / "summary").exists(), output)

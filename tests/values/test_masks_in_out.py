@@ -201,6 +201,39 @@ def test_a_parent_that_the_collector_hides_is_not_taken_for_absent(reader_of):
         gc.unfreeze()
 
 
+def test_a_borrower_that_the_collector_hides_keeps_its_mask(reader_of):
+    reader = reader_of("direct", 6)
+    reader.get()
+    reader.fills(sst := np.ma.masked_all(SHAPE))
+    borrowers = []
+    try:
+        for _ in range(2):
+            borrowers += [np.ma.array(np.zeros(SHAPE), mask=sst.mask), -sst]
+            before, row = [*map(as_list, borrowers)], sst[0]
+            gc.freeze()
+            reader.fills(sst)
+            assert [*map(as_list, borrowers)] == before and as_list(row) == as_list(sst[0])
+        assert not any(each is borrowers for each in gc.get_objects()), "It is frozen no longer"
+
+        late = -sst
+        before = as_list(late)
+        reader.fills(sst)
+        assert as_list(late) == before
+        assert any(each is late for each in gc.get_objects()), "The get froze a later object"
+    finally:
+        gc.unfreeze()
+
+
+def test_a_slice_of_a_plain_array_takes_missing_cells_after_a_freeze(reader_of):
+    reader, plain = reader_of("direct", 2), np.zeros((6, 6))
+    reader.get()
+    gc.freeze()
+    try:
+        reader.fills(np.ma.array(plain[1:-1]))
+    finally:
+        gc.unfreeze()
+
+
 def test_a_shared_mask_that_the_read_leaves_as_it_is_needs_no_word(reader_of):
     reader, land = reader_of("direct", 3), field(1).mask.copy()
     reader.fills(np.ma.array(np.zeros((6, 6)), mask=False)[1:-1])

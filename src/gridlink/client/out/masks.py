@@ -62,7 +62,7 @@ def copy_masks_for_borrowers(changes: list[tuple[Field, NDArray[Any] | bool]]) -
     lenders = [
         each for each, new in changes if _may_be_lent(each) and (_mask_of(each) != new).any()
     ]
-    others = _masked_arrays()[0] if lenders else []
+    others = _heap.search() if lenders else []
     for array in lenders:
         mask = np.ma.getmaskarray(array)
         sharing = [e for e in others if e is not array and np.shares_memory(_mask_of(e), mask)]
@@ -105,19 +105,44 @@ def _detach(mask: NDArray[Any], borrowers: list[Field]) -> None:
 
 
 def _has_masked_relative(array: Field) -> bool:
-    """Whether another masked array has some of its values, or might."""
-    found, are_all = _masked_arrays()
-    return not are_all or any(each is not array and np.shares_memory(each, array) for each in found)
+    """Whether another masked array has some of its values."""
+    return any(each is not array and np.shares_memory(each, array) for each in _heap.search())
 
 
-def _masked_arrays() -> tuple[list[Field], bool]:
-    """Those of this process, and whether they are all. `gc.freeze` hides the ones made before it.
+class _Heap:
+    """Finds all the masked arrays of this process, even those that `gc.freeze` hides."""
 
-    This search takes about 10 ms, so it is made only where reference counts leave a doubt.
-    """
-    found = gc.get_referrers(*_with_subclasses(np.ma.MaskedArray))
-    arrays = [e for e in found if issubclass(type(e), np.ma.MaskedArray) and "_mask" in vars(e)]
-    return arrays, any(each is vars(np.ma) for each in found)  # That module is older than them all.
+    def __init__(self) -> None:
+        self._frozen: list[ref[Field]] = []
+        self._sentinel: object = vars(np.ma)
+        """Refers to the class, so a search finds it, unless there has been another freeze.
+
+        It is older than every masked array that is not in `_frozen`.
+        """
+
+    def search(self) -> list[Field]:
+        """This takes about 10 ms, so it is done only where reference counts leave a doubt."""
+        found = self._referrers()
+        if not any(each is self._sentinel for each in found):
+            # Freezing again takes in newer objects too, so do it once for each of the program's.
+            gc.unfreeze()
+            found = self._referrers()
+            gc.freeze()
+            self._frozen = [ref(each) for each in found if _is_masked_array(each)]
+            self._sentinel = [np.ma.MaskedArray]
+        found += [each() for each in self._frozen]
+        return [*{id(each): each for each in found if _is_masked_array(each)}.values()]
+
+    @staticmethod
+    def _referrers() -> list[Any]:
+        return gc.get_referrers(*_with_subclasses(np.ma.MaskedArray))
+
+
+_heap = _Heap()
+
+
+def _is_masked_array(each: object) -> bool:
+    return issubclass(type(each), np.ma.MaskedArray) and "_mask" in vars(each)
 
 
 def _with_subclasses(kind: type[Any]) -> list[type]:
