@@ -25,6 +25,11 @@ def test_a_page_does_what_it_says(page, tmp_path):
     assert follow(page, tmp_path) > 0
 
 
+def test_a_chain_of_jobs_goes_on_with_a_new_coast(tmp_path):
+    assert follow("chains.md", tmp_path) > 0
+    assert follow("changing-a-run.md", tmp_path) > 0
+
+
 def test_the_python_pair(tmp_path):
     output = shell(f"gridlink run '{EXAMPLES}/pair/run.toml'", tmp_path)
     assert "t = 7200: sst is 290.00 K on (48, 96) cells" in output
