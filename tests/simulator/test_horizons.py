@@ -187,18 +187,29 @@ def test_the_ranks_of_a_shard_share_one_write_for_each_read():
     waiting_readers("fail", "bundled", pace=0.01).play(script)
 
 
-def test_a_batch_stops_waiting_for_ranks_that_do_not_come_and_never_waits_in_long_steps():
-    gathering = Gathering()
-
-    def waits(now, in_vain=True):
+def batches_that_wait(gathering, times, in_vain):
+    waited = []
+    for now in times:
         if left := gathering.seconds_left(now, is_whole=False):
             assert not gathering.seconds_left(now + left, is_whole=not in_vain)
-        return bool(left)
+            waited.append(now)
+    return waited
 
-    assert [waits(0.1 * step) for step in range(8)] == [False, *[True] * 4, *[False] * 3]
-    assert [waits(11 + 0.1 * step) for step in range(3)] == [False, True, False]
-    assert [waits(22 + 0.1 * step, in_vain=False) for step in range(9)] == [False, *[True] * 8]
-    assert not any(waits(30 + step) for step in range(3))
+
+def test_a_batch_stops_waiting_for_ranks_that_do_not_come():
+    waited = batches_that_wait(Gathering(), [step / 10 for step in range(600)], in_vain=True)
+    assert len([now for now in waited if now < 10]) <= 7
+    assert 4 <= len([now for now in waited if now >= 10]) <= 5
+
+
+def test_batches_wait_again_soon_after_a_slow_spell():
+    gathering, times = Gathering(), [step / 10 for step in range(100)]
+    assert batches_that_wait(gathering, times[:10], in_vain=True)
+    assert set(batches_that_wait(gathering, times[10:], in_vain=False)) >= set(times[20:])
+
+
+def test_a_batch_never_waits_in_long_steps():
+    assert not batches_that_wait(Gathering(), range(9), in_vain=False)
 
 
 def beside_a_stuck_disk(story, holder, lost_reads="fail"):

@@ -21,32 +21,35 @@ GATHERING = 0.04
 """The most seconds for which a batch waits for other ranks."""
 _QUICK = 0.25
 """It waits only if the last batch began within so many seconds."""
-_MOST_MISSES, _RESPITE = 4, 10.0
-"""After so many waits in vain in a row, only one is made in so many seconds. One rank may be idle,
-or may come only once another's get has returned."""
+_LONGEST_REST = 10.0
 
 
 class Gathering:
-    """Decides for how long an input's next batch waits."""
+    """Decides for how long an input's next batch waits.
+
+    One rank may be idle, or may come only once another's get has returned. So after a wait in vain,
+    no batch waits for as long again as all waits have been in vain. A slow spell, such as a run's
+    first steps, then causes only a short rest.
+    """
 
     def __init__(self) -> None:
-        self._last_batch = self._last_miss = -inf
-        self._misses = 0
+        self._last_batch = self._rests_until = -inf
+        self._in_vain_since = inf
         self._until: float | None = None
 
     def seconds_left(self, now: float, is_whole: bool) -> float:
         """0 if the batch is to begin. It is whole if every rank has come to its read."""
         if self._until is None:
-            is_resting = self._misses >= _MOST_MISSES and now < self._last_miss + _RESPITE
-            if not (is_whole or is_resting) and now < self._last_batch + _QUICK:
+            if not is_whole and self._rests_until <= now < self._last_batch + _QUICK:
                 self._until = now + GATHERING
                 return GATHERING
         elif is_whole:
-            self._misses = 0
+            self._in_vain_since = inf
         elif (left := self._until - now) > 1e-6:
             return left
         else:
-            self._misses, self._last_miss = self._misses + 1, now
+            self._in_vain_since = min(self._in_vain_since, now)
+            self._rests_until = now + min(now - self._in_vain_since, _LONGEST_REST)
         self._last_batch, self._until = now, None
         return 0.0
 
