@@ -20,7 +20,7 @@ from gridlink.apps.demo import driver
 from gridlink.apps.demo.ledger import UNREAD
 from gridlink.apps.demo.scenario import LARGE, MODELS, Scenario
 from gridlink.apps.demo.summary import summarize
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.wire.folder import RunFolder
 
 

@@ -140,7 +140,7 @@ def wrong_in(frame: gridlink.Frame, base: Floats, link: gridlink.Link, input: st
 
 def measure(options: argparse.Namespace, members: int) -> dict[str, float]:
     """Milliseconds are for one member and one step."""
-    from gridlink.launch.locks import processes
+    from gridlink.folder.locks import processes
     from gridlink.wire.folder import RunFolder
 
     with tempfile.TemporaryDirectory(dir=options.dir) as place:

@@ -257,7 +257,7 @@ class Run:
         return [self.spawn(function, rank, *arguments, rank=rank) for rank in ranks]
 
     def broker_processes(self):
-        from gridlink.launch.locks import processes
+        from gridlink.folder.locks import processes
 
         return processes(self.folder)
 

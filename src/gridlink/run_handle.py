@@ -29,17 +29,17 @@ from gridlink.config import runfile
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.mask_readers import mask_readers
 from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.edits import earlier_states
+from gridlink.edits.past_guests import guest_inputs, guest_mask_readers
 from gridlink.errors import ConfigError
+from gridlink.folder import locks, stop_note
+from gridlink.folder.past import past_of
+from gridlink.folder.stored_run import StoredRun
+from gridlink.folder.unsaved_at_stop import unsaved_at_stop
 from gridlink.grids.arrays import Bools
 from gridlink.grids.cells import Cells
 from gridlink.grids.grid import Grid
-from gridlink.launch import locks, stop_note
-from gridlink.launch.edits import earlier_states
-from gridlink.launch.edits.past_guests import guest_inputs, guest_mask_readers
-from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.launch.past import past_of
 from gridlink.launch.supervision import notice, staying
-from gridlink.launch.unsaved_at_stop import unsaved_at_stop
 from gridlink.plan.vectors_and_totals import why_no_shares
 from gridlink.upgrade.archive_drafts import StoredDrafts
 from gridlink.upgrade.grids import Reading, deferring_refusals, readings

@@ -16,8 +16,8 @@ import numpy as np
 
 from gridlink.client import admin
 from gridlink.config.runfile import load
-from gridlink.launch import locks
-from gridlink.launch.edits.handover import carry_over
+from gridlink.edits.handover import carry_over
+from gridlink.folder import locks
 from gridlink.launch.local import is_alive
 from gridlink.launch.recover import recover
 from gridlink.wire import stamp

@@ -5,8 +5,8 @@ import subprocess
 import pytest
 
 from gridlink import DataLost
+from gridlink.edits import handover
 from gridlink.errors import NotSaved
-from gridlink.launch.edits import handover
 from gridlink.launch.rewind import rewind
 from tests.support.copies.backups import (
     CUTS,

@@ -9,7 +9,7 @@ from gridlink import ConfigError
 from gridlink.broker.disk import FolderDisk
 from gridlink.broker.storage.shard_file import read_log
 from gridlink.cluster.store.sqlite_store import SqliteStore
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from gridlink.launch.rewind import rewind
 from gridlink.wire.records import Mark, Placement
 from tests.harness import wait_until

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 import gridlink
 from gridlink.client.net.caller import calling
-from gridlink.launch.past import seal_now
+from gridlink.folder.past import seal_now
 from gridlink.wire import seal
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import UNSTARTED

@@ -8,8 +8,9 @@ import pytest
 
 import gridlink
 from gridlink import RunHandle
-from gridlink.launch import local, outside_files
-from gridlink.launch.past import seal_now
+from gridlink.folder import outside_files
+from gridlink.folder.past import seal_now
+from gridlink.launch import local
 from gridlink.launch.rewind import branch, rewind
 from gridlink.wire import seal
 from gridlink.wire.folder import RunFolder

@@ -11,7 +11,7 @@ import pytest
 
 from gridlink.apps.demo.ledger import Ledger
 from gridlink.apps.demo.scenario import Scenario
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.wire.folder import RunFolder
 from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
 from tests.support.grids.shapes import REAL_GRIDS

@@ -14,7 +14,7 @@ from gridlink.broker.storage.ack_mark import read_marks
 from gridlink.broker.storage.batch import Batch
 from gridlink.config.runfile import parse
 from gridlink.errors import ConfigError
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from gridlink.wire.body import Body
 from gridlink.wire.folder import RunFolder, RunManifest
 from tests.harness import gridlink_command, wait_until

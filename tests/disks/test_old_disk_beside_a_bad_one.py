@@ -7,7 +7,7 @@ from itertools import count
 import pytest
 
 import gridlink
-from gridlink.launch.restoring import mark_restored
+from gridlink.folder.restoring import mark_restored
 from tests.harness import cli, wait_until
 from tests.support.disks.damaged_logs import SYNCED, crash, cut_short, recorded_mark, wipe
 from tests.support.mishaps import cut_power, damage, down_after_a_loss, stored

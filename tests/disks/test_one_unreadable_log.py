@@ -3,7 +3,7 @@
 import pytest
 
 from gridlink.errors import ConfigError
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from tests.harness import cli
 from tests.support.stories import GRID, pair, put, read
 

@@ -9,7 +9,7 @@ import pytest
 
 from gridlink import ConfigError
 from gridlink.apps.choices import regular_grid
-from gridlink.launch.edits import handover
+from gridlink.edits import handover
 from gridlink.launch.preview import preview
 from gridlink.launch.rewind import rewind
 from tests.harness import cli

@@ -8,7 +8,7 @@ import pytest
 
 from gridlink import ConfigError, Timeout
 from gridlink.client import admin
-from gridlink.launch.edits import handover, kept_reads
+from gridlink.edits import handover, kept_reads
 from gridlink.launch.rewind import rewind
 from gridlink.run_handle import RunHandle
 from gridlink.wire.records import NEVER

@@ -21,11 +21,11 @@ from gridlink.broker.storage.own_disk import OwnDisk
 from gridlink.broker.storage.shard_file import Record, encode, read_log
 from gridlink.cluster.store.sqlite_store import SqliteStore
 from gridlink.config.runfile import load
+from gridlink.edits.handover import carry_over
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
+from gridlink.folder import locks
+from gridlink.folder.stored_run import was_copied
 from gridlink.launch.broker_config import local_config
-from gridlink.launch.edits.handover import carry_over
-from gridlink.launch.edits.stored_run import was_copied
 from gridlink.launch.local import is_alive
 from gridlink.wire import heirs
 from gridlink.wire.folder import RunFolder, RunManifest, local_address

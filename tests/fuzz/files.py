@@ -26,8 +26,8 @@ from gridlink.config.coupling import couplings
 from gridlink.config.description import describe
 from gridlink.config.runfile import load, parse
 from gridlink.dates import DAY
+from gridlink.edits.handover import carry_over
 from gridlink.errors import ConfigError, DataLost, GridlinkError
-from gridlink.launch.edits.handover import carry_over
 from gridlink.plan.registration import register
 from gridlink.wire.folder import RunFolder, RunManifest
 from tests.fuzz.mutations import spoil_bytes

@@ -12,9 +12,9 @@ from gridlink.client.offline.recording_file import take_back
 from gridlink.client.offline.replay import ReplayLink
 from gridlink.config.coupling import inputs_of
 from gridlink.config.runfile import parse
+from gridlink.edits.handover import carry_over
 from gridlink.errors import GridlinkError
-from gridlink.launch.edits.handover import carry_over
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from gridlink.launch.local import local_manifest
 from gridlink.launch.preview import preview
 from gridlink.launch.rewind import branch, rewind

@@ -10,9 +10,9 @@ import psutil
 import pytest
 
 from gridlink.client import admin
-from gridlink.launch.crash_report import MachineLost
 from gridlink.launch.per_machine import PerMachineLauncher
 from gridlink.launch.strays import send
+from gridlink.util.machine_lost import MachineLost
 from gridlink.wire.folder import BrokerInfo, RunFolder
 from gridlink.wire.messages import Absence
 from tests import harness

@@ -13,8 +13,8 @@ import pytest
 
 from gridlink.errors import Timeout
 from gridlink.launch import supervisor
-from gridlink.launch.crash_report import MachineLost
 from gridlink.launch.launcher import LocalLauncher
+from gridlink.util.machine_lost import MachineLost
 from tests.harness import PATIENCE, gridlink_command, wait_until
 from tests.support.disks.errors import _FAILS
 from tests.support.launch.scripts import OCEAN, job, write

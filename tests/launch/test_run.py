@@ -3,7 +3,7 @@ import signal
 import psutil
 import pytest
 
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.launch.commands import has_launcher
 from gridlink.launch.local import is_alive
 from tests.harness import cli, wait_until

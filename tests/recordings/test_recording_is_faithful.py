@@ -15,7 +15,7 @@ import xarray
 import gridlink
 from gridlink import ConfigError, DataLost, EndOfStream, Grid
 from gridlink.client.offline import recording_file
-from gridlink.launch.edits.handover import carry_over
+from gridlink.edits.handover import carry_over
 from gridlink.util.outside import manifest
 from gridlink.wire import widening
 from tests.harness import PATIENCE, results

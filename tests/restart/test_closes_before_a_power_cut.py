@@ -3,7 +3,7 @@
 import pytest
 
 import gridlink
-from gridlink.launch import locks
+from gridlink.folder import locks
 from tests.harness import wait_until
 from tests.support.mishaps import cut_power
 from tests.support.restart.supervised import TEXT, begin_supervised_job

@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from gridlink.config.runfile import load
-from gridlink.launch.edits.handover import carry_over, complete
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.edits.handover import carry_over, complete
+from gridlink.folder.stored_run import StoredRun
 from gridlink.launch.rewind import branch, rewind
 from gridlink.wire.folder import RunFolder
 from tests.support.dying import die_at

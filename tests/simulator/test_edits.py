@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from gridlink.client import join
 from gridlink.cluster import metadata
 from gridlink.config.spec import ReadField
-from gridlink.launch.edits import draft as drafting
-from gridlink.launch.edits import stored_run
+from gridlink.edits import draft as drafting
+from gridlink.folder import stored_run
 from gridlink.wire.folder import RunFolder, RunManifest
 from tests.simulator.clock import Breach, until
 from tests.simulator.histories import FAULTS, OTHER, STEPS, play, sweep, sweep_every_message

@@ -6,11 +6,11 @@ import os
 import pytest
 
 from gridlink.errors import GridlinkError
-from gridlink.launch import slurmctld
 from gridlink.launch.slurm import networks
 from gridlink.launch.slurm.brokers import BrokerSteps
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.networks import Network
+from gridlink.util import slurmctld
 from gridlink.wire.folder import RunFolder
 from tests.harness import wait_until
 

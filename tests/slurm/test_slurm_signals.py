@@ -2,7 +2,7 @@
 
 import pytest
 
-from gridlink.launch import stop_note
+from gridlink.folder import stop_note
 from tests.support.launch.scripts import EVERY_READ, notes, with_reader, write
 from tests.support.launch.slow_exits import SLOW_TO_LEAVE, UNDER_MPIRUN
 from tests.support.slurm.cluster import submit  # noqa: F401

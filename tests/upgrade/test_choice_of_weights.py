@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from tests.harness import Run, cli
 from tests.support import stored
 from tests.support.upgrade.begun_by_0_4_0 import write_files

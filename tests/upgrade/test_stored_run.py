@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 import gridlink
 from gridlink.cluster.store import etcd_store
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.plan import codec
 from gridlink.wire.folder import FORMAT
 from tests.harness import cli

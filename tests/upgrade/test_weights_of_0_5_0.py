@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from gridlink import ConfigError, Grid
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from tests.harness import Run, cli, wait_until
 from tests.support import stored
 from tests.support.edits.editing import edit

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from gridlink import RunHandle
 from gridlink.errors import GridlinkError
-from gridlink.launch import outside_files, stop_note
+from gridlink.folder import outside_files, stop_note
 from gridlink.util.outside import manifest, notes
 from gridlink.util.outside.claims import is_recording
 from gridlink.util.outside.stretches import EARLIER

@@ -11,7 +11,7 @@ from gridlink.cli.abandoned_files import prepare
 from gridlink.client.offline import recording_manifest
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch.past import seal_now
+from gridlink.folder.past import seal_now
 from gridlink.util.file_errors import StrictPath
 from gridlink.util.outside import notes
 from gridlink.util.outside.claims import is_recording

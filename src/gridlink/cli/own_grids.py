@@ -14,12 +14,12 @@ from gridlink.apps.choices import box_of, chosen_grid, is_size
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.cuts import own_program
 from gridlink.config.spec import SCALARS, ComponentSpec, RunSpec
+from gridlink.edits.handover import has_store
+from gridlink.edits.plans import last_ranks
 from gridlink.errors import ConfigError
+from gridlink.folder import locks
+from gridlink.folder.stored_run import StoredRun
 from gridlink.grids.cells import Cells
-from gridlink.launch import locks
-from gridlink.launch.edits.handover import has_store
-from gridlink.launch.edits.plans import last_ranks
-from gridlink.launch.edits.stored_run import StoredRun
 from gridlink.plan.onto_points import refuse_on_points
 from gridlink.plan.registration_set import whole_grid
 from gridlink.wire.folder import RunFolder

@@ -22,8 +22,8 @@ from gridlink.cluster.store.embedded_etcd.seat import Seat
 from gridlink.cluster.store.interface import Store
 from gridlink.config.dated_messages import with_dates
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.launch import locks, map_digests, stop_note
-from gridlink.launch.liveness import ended, may_still_write
+from gridlink.folder import locks, map_digests, stop_note
+from gridlink.folder.liveness import ended, may_still_write
 from gridlink.launch.strays import kill_tasks_of
 from gridlink.util.durable import sync_folder
 from gridlink.util.logs import log_as_broker, reword_log

@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
+from gridlink.folder import locks
+from gridlink.folder.next_start import check_start
+from gridlink.folder.ownership import refuse_entangled_copy, require_own
 from gridlink.launch.broker_config import (
     BrokerConfig,
     is_loopback,
@@ -17,9 +19,7 @@ from gridlink.launch.broker_config import (
     locate,
     split_address,
 )
-from gridlink.launch.edits.next_start import check_start
 from gridlink.launch.local import local_manifest
-from gridlink.launch.ownership import refuse_entangled_copy, require_own
 from gridlink.launch.resume import begin_job, refuse_memory_only, refuse_unchecked, resumed
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder, RunManifest

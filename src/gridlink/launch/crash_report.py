@@ -7,6 +7,7 @@ from pathlib import Path
 
 from gridlink.errors import GridlinkError
 from gridlink.launch.tasks import Task
+from gridlink.util.slurmctld import NO_STEP
 from gridlink.wire.horizons import ACCEPT_LOSSES
 from gridlink.wire.job import Exit
 
@@ -16,16 +17,6 @@ _OWN = re.compile(
 )
 """Not as a waiting rank logs it of another. The time is that of the call."""
 _REFUSED = re.compile(rf"\bDataLost: .* give (\S+) {ACCEPT_LOSSES}")
-CONTROLLER_AWAY = (
-    r"(?:Unable to contact slurm controller|Socket timed out|Zero Bytes were|standby mode"
-    r"|Communication \w+ failure|Message \w+ failure|Protocol authentication error"
-    r"|Connection (?:refused|reset|timed out)|Resource temporarily unavailable)"
-)
-"""The words of Slurm's commands for a request that has had no answer."""
-NO_STEP = re.compile(
-    rf"srun: error: Unable to (?:confirm alloc|create step).*(?:{CONTROLLER_AWAY}|Memory required)"
-)
-"""Slurm 22.05 blames the memory if it has not heard from a node, as just after its own restart."""
 _NO_SLURMD = re.compile(
     r"srun: error: Application launch failed: .*(?:[Cc]onnect|timed out|Zero Bytes)"
 )
@@ -43,10 +34,6 @@ _CHAINED = re.compile(rf"(?:following exception|exception occurred):\s+{re.escap
 
 class RunFailed(GridlinkError):
     """A component or broker crashed, and could not be restarted."""
-
-
-class MachineLost(GridlinkError):
-    """The job cannot do without a machine that it has lost, but a next job can go on."""
 
 
 @dataclass(frozen=True)

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from gridlink.errors import GridlinkError
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.launch.broker_config import BrokerConfig, local_config
 from gridlink.util.file_errors import outwaiting
 from gridlink.util.logs import log_as_broker, open_log

@@ -17,7 +17,8 @@ from gridlink.client import admin
 from gridlink.client.net.discovery import STARTED_TWICE
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch import folder_name, local, locks
+from gridlink.folder import folder_name, locks
+from gridlink.launch import local
 from gridlink.launch.commands import chooses_cores
 from gridlink.launch.crash_report import Crash, RunFailed, failure
 from gridlink.launch.strays import is_alive, send

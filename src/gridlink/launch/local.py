@@ -19,10 +19,10 @@ from msgspec.structs import replace
 
 from gridlink.client import admin
 from gridlink.config.spec import RunSpec
+from gridlink.edits.handover import carry_over, drop_taken
 from gridlink.errors import ConfigError, GridlinkError, NotSaved, PeerLost, Timeout
-from gridlink.launch import locks, saved_copies, stop_note
+from gridlink.folder import locks, saved_copies, stop_note
 from gridlink.launch.broker_config import split_address
-from gridlink.launch.edits.handover import carry_over, drop_taken
 from gridlink.launch.resume import begin_job, refuse_memory_only, resumed
 from gridlink.launch.strays import all_processes, is_alive, send
 from gridlink.util.durable import sync_folder

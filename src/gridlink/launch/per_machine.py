@@ -20,19 +20,20 @@ from gridlink.config.shares import ranks_of_share
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, DataLost, GridlinkError, NotSaved, RunStopped, Timeout
-from gridlink.launch import outside_files, stop_note
+from gridlink.folder import outside_files, stop_note
+from gridlink.folder.past import past_of
+from gridlink.folder.stop_note import StopNote
 from gridlink.launch.broker_config import BrokerConfig, split_address
 from gridlink.launch.broker_process import BrokerProcess
-from gridlink.launch.crash_report import MachineLost, RunFailed
+from gridlink.launch.crash_report import RunFailed
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.local import START_TIMEOUT, STOP_TIMEOUT
-from gridlink.launch.past import past_of
-from gridlink.launch.stop_note import StopNote
 from gridlink.launch.supervision.asking import ask
 from gridlink.launch.supervision.end_watch import EndWatch
 from gridlink.launch.supervision.last_reads import LastReads
 from gridlink.launch.supervision.quorum_watch import QuorumWatch
 from gridlink.launch.tasks import Task
+from gridlink.util.machine_lost import MachineLost
 from gridlink.wire.folder import BrokerInfo, RunFolder
 from gridlink.wire.job import Orders
 from gridlink.wire.messages import Absence, Losses

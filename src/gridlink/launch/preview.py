@@ -7,13 +7,13 @@ from gridlink.config.description import differences
 from gridlink.config.edits.effects import other_edits, refuse_at_sight, with_settings
 from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.spec import ReadField, RunSpec
+from gridlink.edits.draft import Joins
+from gridlink.edits.earlier_states import to_edit
+from gridlink.edits.first_strays import with_first_strays
+from gridlink.edits.handover import edit_of, refuse_earlier_carryovers
 from gridlink.errors import ConfigError
-from gridlink.launch import locks, map_digests
-from gridlink.launch.edits.draft import Joins
-from gridlink.launch.edits.earlier_states import to_edit
-from gridlink.launch.edits.first_strays import with_first_strays
-from gridlink.launch.edits.handover import edit_of, refuse_earlier_carryovers
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder import locks, map_digests
+from gridlink.folder.stored_run import StoredRun
 from gridlink.launch.resume import resumed
 from gridlink.wire.folder import RunFolder
 

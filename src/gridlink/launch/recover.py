@@ -12,7 +12,7 @@ from gridlink.cluster.recovery import lost_seats
 from gridlink.cluster.store.embedded_etcd.bootstrap import SILENT
 from gridlink.cluster.store.embedded_etcd.process import FOUNDING, REFUSAL, ask_to_found
 from gridlink.errors import ConfigError, GridlinkError, PeerStalled, Timeout
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.wire import stamp
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.messages import GetSeats, Seats

@@ -12,13 +12,10 @@ from gridlink.config.description import differences
 from gridlink.config.edits.effects import other_edits, with_settings
 from gridlink.config.inputs import refuse_unheeded
 from gridlink.config.spec import RunSpec
+from gridlink.edits.handover import has_store, refuse_earlier_carryovers
 from gridlink.errors import ConfigError
-from gridlink.launch import locks, map_digests
-from gridlink.launch.edits.handover import (
-    has_store,
-    refuse_earlier_carryovers,
-)
-from gridlink.launch.upgrade.folder import convert
+from gridlink.folder import locks, map_digests
+from gridlink.folder.upgrade.conversion import convert
 from gridlink.plan.second_order_maps import refuse_maps_for_gradients
 from gridlink.util import module_cache_writer
 from gridlink.util.mounts import mounts_of

@@ -14,17 +14,18 @@ from gridlink.client.old_grids import (
     noted_limits,
 )
 from gridlink.cluster.rewinding import account, choose_cut, earlier_cuts, refuse_lost
+from gridlink.edits.draft import Edit, Joins
+from gridlink.edits.earlier_states import holder_of, require_room
+from gridlink.edits.handover import complete, edit_of, hand_over
+from gridlink.edits.live_copy import give_up_later_steps, take_up_later_jobs
+from gridlink.edits.upgrade.half_planned import refuse_half_planned
 from gridlink.errors import ConfigError
-from gridlink.launch import local, locks, map_digests
-from gridlink.launch.edits.draft import Edit, Joins
-from gridlink.launch.edits.earlier_states import holder_of, require_room
-from gridlink.launch.edits.handover import complete, edit_of, hand_over
-from gridlink.launch.edits.live_copy import give_up_later_steps, take_up_later_jobs
-from gridlink.launch.edits.next_start import check_rewind
-from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
-from gridlink.launch.ownership import require_own
-from gridlink.launch.upgrade.folder import convert
+from gridlink.folder import locks, map_digests
+from gridlink.folder.next_start import check_rewind
+from gridlink.folder.ownership import require_own
+from gridlink.folder.stored_run import StoredRun
+from gridlink.folder.upgrade.conversion import convert
+from gridlink.launch import local
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.provenance import provenance_of
 from gridlink.wire.folder import FORMAT, WITH_CHANGEOVERS, RunFolder

@@ -8,7 +8,7 @@ import xxhash
 from msgspec import Struct
 
 from gridlink.errors import ConfigError, RunStopped
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.oasis.definitions import Definitions
 from gridlink.oasis.entries import Namcouple
 from gridlink.oasis.mpi import Comm

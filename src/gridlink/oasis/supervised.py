@@ -16,7 +16,8 @@ from gridlink.config.document import Document, Table
 from gridlink.config.runfile import MAX_COMPONENTS, from_table, read_text
 from gridlink.config.spec import ComponentSpec, InputSpec, RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch import locks, slurmctld, tasks
+from gridlink.folder import locks
+from gridlink.launch import tasks
 from gridlink.launch.commands import starts
 from gridlink.launch.crash_report import RunFailed
 from gridlink.launch.slurm.job import Job
@@ -39,6 +40,7 @@ from gridlink.oasis.planning.wiring import Wiring
 from gridlink.oasis.roles import Port, Role, Store
 from gridlink.plan import codec
 from gridlink.plan.vectors_and_totals import why_no_shares
+from gridlink.util import slurmctld
 from gridlink.wire.folder import RunFolder, RunManifest
 
 

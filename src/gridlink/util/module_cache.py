@@ -1,6 +1,6 @@
 """Loads a rank's modules from one file, which spares a parallel file system most of its start.
 
-`launch/module_caching.py` writes the file, and compares it with every source as a job begins. A
+`module_cache_writer.py` writes the file, and compares it with every source as a job begins. A
 rank looks only at the sources' folders, which any installer changes. It imports from a changed
 folder as usual. This module runs before all others, so it imports only what costs little.
 """

@@ -6,7 +6,7 @@ import xarray
 
 from gridlink import ConfigError, RunHandle
 from gridlink.cli.abandoned_files import prepare
-from gridlink.launch.edits.next_start import check_start
+from gridlink.folder.next_start import check_start
 from gridlink.wire.folder import RunFolder
 from tests.harness import results
 from tests.support.archive.adoption import adopt

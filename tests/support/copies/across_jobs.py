@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from tests.support.copies.backups import RECORDS, STEPS, copy, copy_live
 from tests.support.stories import exchange
 

@@ -2,7 +2,7 @@
 
 from gridlink.broker.planning.weights_report import KeptReads
 from gridlink.client import admin
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from gridlink.plan import codec
 from gridlink.wire import messages as m
 from tests.harness import PATIENCE, wait_until

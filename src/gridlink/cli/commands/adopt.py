@@ -35,7 +35,7 @@ def command(
     """Give a restored or moved run the files of its archives and recordings."""
     from gridlink.cli import adoption
     from gridlink.cli.options import duration
-    from gridlink.launch.restoring import mark_restored
+    from gridlink.folder.restoring import mark_restored
     from gridlink.wire.folder import RunFolder
 
     if none and lag is not None:

@@ -74,7 +74,6 @@ def command(
     from gridlink.errors import GridlinkError
     from gridlink.launch import broker_setup, supervisor
     from gridlink.launch.broker_config import BrokerConfig
-    from gridlink.launch.crash_report import MachineLost
     from gridlink.launch.per_machine import (
         SPARE,
         NameTaken,
@@ -85,6 +84,7 @@ def command(
     from gridlink.launch.supervision import chain
     from gridlink.plan.vectors_and_totals import why_no_shares
     from gridlink.util.logs import log_as_broker
+    from gridlink.util.machine_lost import MachineLost
     from gridlink.wire.folder import RunFolder
 
     run, place = load(run_file, why_no_shares), RunFolder(folder)

@@ -93,13 +93,14 @@ def command(
     from gridlink.cli.own_grids import refuse_other_grids
     from gridlink.client.old_grids import accept_old_grids
     from gridlink.config.quantities import wall_duration
-    from gridlink.launch import slurmctld, supervisor
+    from gridlink.launch import supervisor
     from gridlink.launch.crash_report import RunFailed
     from gridlink.launch.launcher import Launcher, LocalLauncher
     from gridlink.launch.slurm.allocation import Allocation
     from gridlink.launch.slurm.job import in_allocation
     from gridlink.launch.supervision import chain
     from gridlink.oasis.supervised import MixedRunFile
+    from gridlink.util import slurmctld
     from gridlink.wire.folder import RunFolder
 
     described = MixedRunFile(run_file)

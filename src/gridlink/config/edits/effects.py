@@ -1,7 +1,7 @@
 """What an edit of the run file does to a stored run, and which edits are refused.
 
 Some settings simply take the place of the stored ones. Any other edit changes what the brokers
-keep, so `launch.edits` carries the run over.
+keep, so `gridlink.edits` carries the run over.
 """
 
 import filecmp

@@ -10,10 +10,12 @@ from itertools import pairwise
 
 import msgspec
 
-from gridlink.launch.crash_report import NO_STEP, MachineLost, RunFailed, unreached
+from gridlink.launch.crash_report import RunFailed, unreached
 from gridlink.launch.slurm import node as slurm_node
 from gridlink.launch.slurm.job import Job, has_failed_by_itself
 from gridlink.util.logs import open_log, tail
+from gridlink.util.machine_lost import MachineLost
+from gridlink.util.slurmctld import NO_STEP
 from gridlink.wire.folder import BrokerInfo, RunFolder
 from gridlink.wire.job import BrokerMove, Orders
 

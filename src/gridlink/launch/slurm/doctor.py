@@ -19,7 +19,7 @@ from msgspec import Struct
 from gridlink.client.joining.mpi_world import NAME_A_PLUGIN
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.launch.slurm import networks
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.tasks import TaskProcess, end

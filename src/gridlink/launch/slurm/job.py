@@ -20,11 +20,11 @@ from typing import NamedTuple
 
 from gridlink.client.net.discovery import ONE_RANK
 from gridlink.errors import ConfigError, GridlinkError
-from gridlink.launch import slurmctld
 from gridlink.launch.commands import calls_srun
 from gridlink.launch.slurm.groups import Group, own_groups, with_options
-from gridlink.launch.slurmctld import ControllerAway, ask, call
 from gridlink.launch.tasks import UNBOUND, Task, launcher_task, shell
+from gridlink.util import slurmctld
+from gridlink.util.slurmctld import ControllerAway, ask, call
 from gridlink.wire.folder import scheduler_job
 
 _CLASHING = tuple(

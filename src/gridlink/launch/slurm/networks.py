@@ -27,9 +27,10 @@ import psutil
 from msgspec import Struct
 
 from gridlink.errors import ConfigError, GridlinkError, Timeout
-from gridlink.launch import locks, slurmctld
-from gridlink.launch.crash_report import MachineLost
+from gridlink.folder import locks
 from gridlink.launch.slurm.job import Job, has_failed_by_itself
+from gridlink.util import slurmctld
+from gridlink.util.machine_lost import MachineLost
 
 log = logging.getLogger(__name__)
 

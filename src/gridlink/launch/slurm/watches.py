@@ -11,7 +11,7 @@ from collections.abc import Collection
 from contextlib import suppress
 
 from gridlink.errors import GridlinkError
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.launch.broker_config import is_silent
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.node_notes import NodeNotes

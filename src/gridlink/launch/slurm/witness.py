@@ -17,11 +17,12 @@ from contextlib import suppress
 from queue import Empty, SimpleQueue
 
 from gridlink.errors import GridlinkError
-from gridlink.launch import locks, slurmctld
+from gridlink.folder import locks
 from gridlink.launch.broker_config import is_silent, split_address
 from gridlink.launch.slurm.job import Job
 from gridlink.launch.slurm.node_notes import NodeNotes
 from gridlink.launch.supervisor import on_stop_signals
+from gridlink.util import slurmctld
 from gridlink.util.logs import open_log
 from gridlink.wire.folder import RunFolder
 

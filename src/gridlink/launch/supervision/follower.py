@@ -13,13 +13,14 @@ from gridlink.client.calls import exit_note
 from gridlink.client.joining.mask_gate import open_gate
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, RunStopped, Timeout
-from gridlink.launch.crash_report import Crash, MachineLost, RunFailed, exit_of, failure
+from gridlink.launch.crash_report import Crash, RunFailed, exit_of, failure
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.strays import daemons
 from gridlink.launch.supervision import notice, staying
 from gridlink.launch.supervision.job import Job
 from gridlink.launch.supervision.loop import Loop
 from gridlink.launch.tasks import Task, TaskProcess
+from gridlink.util.machine_lost import MachineLost
 from gridlink.wire.job import (
     NEXT_JOB,
     Exit,

@@ -19,8 +19,8 @@ from gridlink.cluster.rewinding import time_text
 from gridlink.config.cuts import own_program
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
-from gridlink.launch import locks, stop_note
-from gridlink.launch.crash_report import Crash, MachineLost
+from gridlink.folder import locks, stop_note
+from gridlink.launch.crash_report import Crash
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.supervision import notice, staying
 from gridlink.launch.supervision.asking import ask
@@ -30,6 +30,7 @@ from gridlink.launch.supervision.processes import TaskProcesses
 from gridlink.launch.supervision.unlaunched import Unlaunched
 from gridlink.launch.tasks import Task, TaskProcess
 from gridlink.util.file_errors import outwaiting
+from gridlink.util.machine_lost import MachineLost
 from gridlink.wire import widening
 from gridlink.wire.job import NEXT_JOB
 from gridlink.wire.records import STOPPED

@@ -10,8 +10,8 @@ from threading import Thread
 
 from gridlink.client import admin
 from gridlink.errors import GridlinkError
-from gridlink.launch.crash_report import MachineLost
 from gridlink.launch.supervision.end_watch import EndWatch
+from gridlink.util.machine_lost import MachineLost
 from gridlink.wire.folder import BrokerInfo, RunFolder
 
 _LOOK = 5.0

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from gridlink.config.coupling import couplings
 from gridlink.config.edits.effects import OF_ALL_FIELDS, has_same_sources, with_inputs
 from gridlink.config.spec import InputSpec, RunSpec
-from gridlink.launch import locks
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder import locks
+from gridlink.folder.stored_run import StoredRun
 from gridlink.plan.losses.question import may_lose
 from gridlink.plan.vectors_and_totals import latest_revision
 from gridlink.wire.folder import RunFolder

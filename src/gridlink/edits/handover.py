@@ -17,17 +17,17 @@ from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.config.coupling import couplings
 from gridlink.config.edits.effects import other_edits, refuse_at_sight
 from gridlink.config.spec import RunSpec
+from gridlink.edits import earlier_states, folders, live_copy
+from gridlink.edits.draft import Edit, Joins
+from gridlink.edits.first_strays import store_first_strays
+from gridlink.edits.past_guests import guest_mask_readers
+from gridlink.edits.upgrade.lone_seams import need_twins
 from gridlink.errors import ConfigError, DataLost
-from gridlink.launch import locks, map_digests
-from gridlink.launch.edits import earlier_states, folders, live_copy
-from gridlink.launch.edits.draft import Edit, Joins
-from gridlink.launch.edits.first_strays import store_first_strays
-from gridlink.launch.edits.last_edit import mend_manifest
-from gridlink.launch.edits.next_start import check_start
-from gridlink.launch.edits.past_guests import guest_mask_readers
-from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.launch.edits.upgrade.lone_seams import need_twins
-from gridlink.launch.ownership import require_own
+from gridlink.folder import locks, map_digests
+from gridlink.folder.last_edit import mend_manifest
+from gridlink.folder.next_start import check_start
+from gridlink.folder.ownership import require_own
+from gridlink.folder.stored_run import StoredRun
 from gridlink.plan.second_order_maps import refuse_maps_for_gradients
 from gridlink.util.durable import sync_folder
 from gridlink.util.provenance import EarlierAttributes, provenance_of
@@ -142,11 +142,11 @@ def has_store(folder: RunFolder) -> bool:
 def refuse_earlier_carryovers(run: RunSpec, folder: RunFolder) -> None:
     """Raises `ConfigError` if an earlier release has left saved steps that no plan can serve."""
     if folder.inheritance_dir.exists() or folder.manifest().unnoted:
-        from gridlink.launch.edits.upgrade.earlier_carryovers import refuse_lacking_cells
+        from gridlink.edits.upgrade.earlier_carryovers import refuse_lacking_cells
 
         refuse_lacking_cells(run, folder)
     if folder.manifest().unnoted or folder.manifest().format < WITH_CHANGEOVERS:
-        from gridlink.launch.edits.upgrade.half_planned import refuse_half_planned
+        from gridlink.edits.upgrade.half_planned import refuse_half_planned
 
         refuse_half_planned(run, folder)
 

@@ -7,8 +7,8 @@ from gridlink.config.cuts import cut_period
 from gridlink.config.edits.earlier_fields import Corrections, Progress, Reads
 from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.times.periods import due_times, round_up
-from gridlink.launch.edits.level import Level
-from gridlink.launch.edits.plans import corrected_methods, unplannable_fields
+from gridlink.edits.level import Level
+from gridlink.edits.plans import corrected_methods, unplannable_fields
 from gridlink.plan.vectors_and_totals import last_plan, lone_components, undeclared
 from gridlink.wire.carryover import first_put
 

@@ -19,11 +19,11 @@ from gridlink.config.edits.earlier_fields import Reads
 from gridlink.config.edits.effects import keeps_its_reads
 from gridlink.config.edits.history import first_initial_read
 from gridlink.config.spec import RunSpec
+from gridlink.edits.plans import Needs, goes_by_one, needs_of
 from gridlink.errors import ConfigError
-from gridlink.launch import map_digests
-from gridlink.launch.edits.made_reads import unfinished
-from gridlink.launch.edits.plans import Needs, goes_by_one, needs_of
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder import map_digests
+from gridlink.folder.made_reads import unfinished
+from gridlink.folder.stored_run import StoredRun
 from gridlink.wire.carryover import Position
 from gridlink.wire.horizons import gets_name, output_name
 from gridlink.wire.messages import ANY

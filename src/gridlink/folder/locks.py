@@ -20,7 +20,7 @@ from typing import IO
 import psutil
 
 from gridlink.errors import ConfigError
-from gridlink.launch import folder_name
+from gridlink.folder import folder_name
 from gridlink.util.boot import boot_id
 from gridlink.util.file_errors import outwaiting
 from gridlink.util.mounts import mounts_of

@@ -5,8 +5,8 @@ from contextlib import suppress
 
 from gridlink.client.link import Link
 from gridlink.errors import ConfigError
-from gridlink.launch import locks, stop_note
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder import locks, stop_note
+from gridlink.folder.stored_run import StoredRun
 from gridlink.wire.folder import RunFolder
 
 _PAUSE = 0.2

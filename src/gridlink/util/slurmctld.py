@@ -13,13 +13,23 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from gridlink.errors import GridlinkError
-from gridlink.launch.crash_report import CONTROLLER_AWAY, NO_STEP, MachineLost
+from gridlink.util.machine_lost import MachineLost
 
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 PATIENCE = 900.0
 """Seconds to wait for the controller where no run file says how long."""
+CONTROLLER_AWAY = (
+    r"(?:Unable to contact slurm controller|Socket timed out|Zero Bytes were|standby mode"
+    r"|Communication \w+ failure|Message \w+ failure|Protocol authentication error"
+    r"|Connection (?:refused|reset|timed out)|Resource temporarily unavailable)"
+)
+"""The words of Slurm's commands for a request that has had no answer."""
+NO_STEP = re.compile(
+    rf"srun: error: Unable to (?:confirm alloc|create step).*(?:{CONTROLLER_AWAY}|Memory required)"
+)
+"""Slurm 22.05 blames the memory if it has not heard from a node, as just after its own restart."""
 _REST = 2.0
 _COMMAND_SECONDS = 120.0
 """Slurm's commands give up by themselves after `MessageTimeout`, which is 10 s by default."""

@@ -9,7 +9,7 @@ from gridlink.broker.disk import FolderDisk
 from gridlink.broker.storage.shard_file import read_log
 from gridlink.cluster.store.embedded_etcd import seat
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.util.durable import write_whole
 from gridlink.wire import heirs
 from gridlink.wire.folder import RunFolder

@@ -11,10 +11,10 @@ from gridlink.broker.planning.weights_report import first_wanted, keeps_its_weig
 from gridlink.broker.state.cursor import Cursor
 from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.spec import RunSpec
+from gridlink.edits.plans import goes_by_one, last_ranks
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
-from gridlink.launch.edits.plans import goes_by_one, last_ranks
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder import locks
+from gridlink.folder.stored_run import StoredRun
 from gridlink.plan import planner
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.registration import as_owned

@@ -2,7 +2,7 @@
 
 from gridlink.config.coupling import couplings
 from gridlink.config.cuts import cut_period
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from gridlink.upgrade.lone_seams import note, noted
 from gridlink.wire.folder import RunFolder
 

@@ -15,7 +15,7 @@ from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.cluster.store.sqlite_store import open_copy
 from gridlink.config.spec import RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import ComponentRecord
 

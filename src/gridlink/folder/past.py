@@ -4,10 +4,10 @@ from contextlib import suppress
 
 from gridlink.client import admin
 from gridlink.errors import ConfigError, RunStopped
-from gridlink.launch import locks, stop_note
-from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.launch.ownership import require_own
-from gridlink.launch.upgrade.folder import convert
+from gridlink.folder import locks, stop_note
+from gridlink.folder.ownership import require_own
+from gridlink.folder.stored_run import StoredRun
+from gridlink.folder.upgrade.conversion import convert
 from gridlink.util.starts import Past
 from gridlink.wire.folder import RunFolder
 

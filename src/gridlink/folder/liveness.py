@@ -6,7 +6,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from gridlink.errors import GridlinkError
-from gridlink.launch import locks, slurmctld
+from gridlink.folder import locks
+from gridlink.util import slurmctld
 from gridlink.wire import heirs
 from gridlink.wire.folder import BrokerInfo, RunFolder, scheduler_job
 

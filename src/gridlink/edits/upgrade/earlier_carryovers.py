@@ -13,16 +13,11 @@ from gridlink.config.coupling import Coupling, couplings
 from gridlink.config.edits.effects import is_same_input, with_settings
 from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.spec import RunSpec
+from gridlink.edits.plans import carried_ranks, goes_by_one, planned, planned_needs
 from gridlink.errors import ConfigError, DataLost
-from gridlink.launch import locks
-from gridlink.launch.edits.made_reads import unfinished
-from gridlink.launch.edits.plans import (
-    carried_ranks,
-    goes_by_one,
-    planned,
-    planned_needs,
-)
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder import locks
+from gridlink.folder.made_reads import unfinished
+from gridlink.folder.stored_run import StoredRun
 from gridlink.plan.succession import reads_other_cells
 from gridlink.regrid.blocks import columns, steps_of
 from gridlink.wire.folder import RunFolder

@@ -30,10 +30,10 @@ from gridlink.config.cuts import own_program
 from gridlink.config.edits.effects import has_same_sources, keeps_its_reads
 from gridlink.config.times.periods import round_up
 from gridlink.errors import ConfigError, DataLost
-from gridlink.launch import map_digests
-from gridlink.launch.edits.last_edit import stored_run_spec
-from gridlink.launch.edits.made_reads import Had, pass_back
-from gridlink.launch.liveness import may_still_write
+from gridlink.folder import map_digests
+from gridlink.folder.last_edit import stored_run_spec
+from gridlink.folder.liveness import may_still_write
+from gridlink.folder.made_reads import Had, pass_back
 from gridlink.plan import codec
 from gridlink.plan.footprint import footprint, is_sound
 from gridlink.plan.registration import Registration, has_same_cells

@@ -17,14 +17,15 @@ from gridlink.config.edits.effects import edited, needs_more, with_inputs, with_
 from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.spec import EarlierState, InputSpec, RunSpec
 from gridlink.config.times.periods import due_times
+from gridlink.edits import kept_reads, plans
+from gridlink.edits.carryover import carry_over_component
+from gridlink.edits.level import Level
+from gridlink.edits.progress import next_put, progress
+from gridlink.edits.retiming import Retiming
+from gridlink.edits.upgrade import earlier_carryovers
 from gridlink.errors import ConfigError
-from gridlink.launch.edits import kept_reads, last_edit, plans
-from gridlink.launch.edits.carryover import carry_over_component
-from gridlink.launch.edits.level import Level
-from gridlink.launch.edits.progress import next_put, progress
-from gridlink.launch.edits.retiming import Retiming
-from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.launch.edits.upgrade import earlier_carryovers
+from gridlink.folder import last_edit
+from gridlink.folder.stored_run import StoredRun
 from gridlink.plan.vectors_and_totals import plan_name
 from gridlink.util.durable import sync_folder
 from gridlink.wire.carryover import COMPONENT_FILE, KeptFeed, save

@@ -14,7 +14,7 @@ from gridlink.config.edits.effects import OF_ALL_FIELDS, with_settings
 from gridlink.config.edits.late_declarations import with_gains
 from gridlink.config.spec import InputSpec, Method, RunSpec
 from gridlink.errors import ConfigError
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from gridlink.plan import codec, planner
 from gridlink.plan.cell_query import CellIndex
 from gridlink.plan.field_groups import field_groups

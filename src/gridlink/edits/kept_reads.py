@@ -16,10 +16,10 @@ from gridlink.config.coupling import Coupling
 from gridlink.config.cuts import cut_period
 from gridlink.config.times.periods import due_times
 from gridlink.config.versions import explicit_fields
+from gridlink.edits.level import Level, uneven
+from gridlink.edits.plans import last_ranks, planned, planned_needs
+from gridlink.edits.progress import next_put
 from gridlink.errors import ConfigError
-from gridlink.launch.edits.level import Level, uneven
-from gridlink.launch.edits.plans import last_ranks, planned, planned_needs
-from gridlink.launch.edits.progress import next_put
 from gridlink.plan.cell_query import CellIndex, Query
 from gridlink.plan.succession import needs_in, reads_other_cells
 from gridlink.wire.carryover import KeptFeed

@@ -16,10 +16,10 @@ from gridlink.cluster.admission import (
 )
 from gridlink.cluster.rewinding import choose_cut, refuse_lost, time_text
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
-from gridlink.launch.edits.next_start import check_rewind, check_start
-from gridlink.launch.edits.stored_run import StoredRun, was_copied
-from gridlink.launch.ownership import require_own
+from gridlink.folder import locks
+from gridlink.folder.next_start import check_rewind, check_start
+from gridlink.folder.ownership import require_own
+from gridlink.folder.stored_run import StoredRun, was_copied
 from gridlink.util.durable import sync_folder
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER, DiskState, Placement

@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from gridlink.broker.state.rank_state import RankState, Retention
 from gridlink.config.coupling import Coupling
 from gridlink.config.times.periods import due_times, next_due
-from gridlink.launch.edits.level import Level
-from gridlink.launch.edits.plans import last_ranks
-from gridlink.launch.edits.progress import next_put
-from gridlink.launch.edits.retiming import Retiming
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.edits.level import Level
+from gridlink.edits.plans import last_ranks
+from gridlink.edits.progress import next_put
+from gridlink.edits.retiming import Retiming
+from gridlink.folder.stored_run import StoredRun
 from gridlink.plan.carryover import fold_grafting
 from gridlink.plan.registration import Registration
 from gridlink.wire.carryover import (

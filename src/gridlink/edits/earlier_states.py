@@ -9,11 +9,11 @@ from collections.abc import Iterable
 from gridlink.broker.storage.takeover import take_over
 from gridlink.cluster.store.sqlite_store import files_of
 from gridlink.config.spec import EarlierState, RunSpec
+from gridlink.edits import folders
 from gridlink.errors import ConfigError
-from gridlink.launch import map_digests
-from gridlink.launch.edits import folders
-from gridlink.launch.edits.stored_run import StoredRun
-from gridlink.launch.liveness import may_still_write
+from gridlink.folder import map_digests
+from gridlink.folder.liveness import may_still_write
+from gridlink.folder.stored_run import StoredRun
 from gridlink.util.durable import make_folder, sync_folder, write_whole
 from gridlink.util.own_files import PRIVATE, secure_folder
 from gridlink.wire import heirs

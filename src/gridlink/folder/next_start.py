@@ -2,8 +2,8 @@
 
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.errors import ConfigError
-from gridlink.launch import locks, outside_files
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder import locks, outside_files
+from gridlink.folder.stored_run import StoredRun
 from gridlink.wire.folder import RunFolder
 
 

@@ -8,10 +8,10 @@ from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.mask_readers import MaskReaders, mask_readers
 from gridlink.config.spec import EarlierState
+from gridlink.edits.earlier_states import PREFIX
 from gridlink.errors import GridlinkError
-from gridlink.launch import locks
-from gridlink.launch.edits.earlier_states import PREFIX
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder import locks
+from gridlink.folder.stored_run import StoredRun
 from gridlink.wire.folder import RunFolder
 
 

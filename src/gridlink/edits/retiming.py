@@ -14,10 +14,10 @@ from gridlink.config.coupling import Coupling, inputs_of
 from gridlink.config.edits.effects import has_same_sources, has_same_times, with_inputs
 from gridlink.config.spec import InputSpec, RunSpec
 from gridlink.config.times.periods import due_times, round_up
+from gridlink.edits.level import Level, uneven
+from gridlink.edits.progress import next_put
 from gridlink.errors import ConfigError
-from gridlink.launch.edits.level import Level, uneven
-from gridlink.launch.edits.made_reads import Had
-from gridlink.launch.edits.progress import next_put
+from gridlink.folder.made_reads import Had
 
 
 class _Saved(NamedTuple):

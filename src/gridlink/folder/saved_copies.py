@@ -6,7 +6,7 @@ from gridlink.broker.storage.shard_file import read_log
 from gridlink.cluster.admission import marked
 from gridlink.cluster.stopping import loss
 from gridlink.errors import ConfigError, NotSaved
-from gridlink.launch.edits.stored_run import StoredRun
+from gridlink.folder.stored_run import StoredRun
 from gridlink.wire import heirs
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import NEVER

@@ -7,7 +7,7 @@ import msgspec
 from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.cluster.store.sqlite_store import open_copy
 from gridlink.errors import ConfigError
-from gridlink.launch import locks
+from gridlink.folder import locks
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.records import RunRecord
 
