@@ -215,6 +215,7 @@ Read these first, in this order. The sections below list every entry, by subject
 - [The simulator](simulator.md)
 - [Fuzzing](fuzzing.md)
 - [The test suite: folders, ports and time](the-test-suite.md)
+- [A manual that is understood at the first reading](the-manual.md)
 - [Tests that fail by chance](tests-that-fail-by-chance.md)
 - [Checking the promises after the new step](promises.md), with [its patch](record-check.patch)
 - [The promises on separate machines, and 150,000 seeds](promises-on-separate-machines.md)
