@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from gridlink import RunHandle, attach
+from gridlink.apps.archive import hooks
 from gridlink.apps.archive.retired import take_back_elsewhere
 from gridlink.apps.archive.zarr_store import rejoin
 from gridlink.cli.abandoned_files import take_back
@@ -140,9 +141,9 @@ def test_a_store_that_has_gone_on_is_not_rejoined_with_what_was_cut_off(start_ru
 
 def test_a_machine_that_lacks_a_rewind_takes_back_nothing(start_run):
     guest_job(run := start_run(OCEAN, up=False), range(4), "--lag", "1d")
-    old = (handle := RunHandle(run.dir)).past()
+    old = hooks.past(handle := RunHandle(run.dir))
     rewind(run, "2d"), guest_job(run, [2, 3], "--lag", "1d", value=100)
-    take_back_elsewhere(handle, replace(handle.claimant(), past=lambda: old, is_apart=True))
+    take_back_elsewhere(handle, replace(hooks.claimant(handle), past=lambda: old, is_apart=True))
     assert days(run.dir / "archive", "ocean_surface") == [0, 1, 102, 103]
 
 
@@ -290,7 +291,7 @@ def test_also_on_a_grid_that_its_files_do_not_give_back(start_run, tmp_path, opt
 def test_and_when_the_runs_records_have_forgotten_it(start_run, tmp_path, format):
     options = f"--lag 1d --region 0,90,-80,80 --format {format}"
     come_and_go(run := guest_of_0_6_0(start_run, tmp_path, options), 10)
-    assert not RunHandle(run.dir).guest_inputs("ocean_surface")
+    assert not hooks.guest_inputs(RunHandle(run.dir), "ocean_surface")
     rewind(run, "2d")
     assert days(run.dir / "archive", "ocean_surface") == [0, 1]
 

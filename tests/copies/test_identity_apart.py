@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 import gridlink
+from gridlink.apps.archive import hooks
 from gridlink.client import admin
 from gridlink.wire.folder import RunFolder
 from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
@@ -108,12 +109,12 @@ def test_the_run_keeps_its_seal_name_for_as_long_as_one_seed_is_intact(start_run
         for disk in (run.path / f"disk{index}" for index in indices):
             subprocess.run(["cp", "-a", disk.rename(aside := run.path / "aside"), disk], check=True)
             shutil.rmtree(aside)
-        live = gridlink.RunHandle((job := Job(run)).folder).past(PATIENCE)
+        live = hooks.past(gridlink.RunHandle((job := Job(run)).folder), PATIENCE)
         job.stop()
-        assert gridlink.RunHandle(run.path / "disk3").past() == live
+        assert hooks.past(gridlink.RunHandle(run.path / "disk3")) == live
         return live
 
-    first = gridlink.RunHandle((run := stopped(start_run)).path / "disk0").past()
+    first = hooks.past(gridlink.RunHandle((run := stopped(start_run)).path / "disk0"))
     kept, drawn = past_after_restoring(0, 1, 3), past_after_restoring(0, 1, 2)
     assert "" != first.seal == kept.seal != drawn.seal
     assert drawn.starts[: len(first.starts)] == first.starts != drawn.starts

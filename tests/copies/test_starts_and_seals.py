@@ -8,6 +8,7 @@ import pytest
 
 import gridlink
 from gridlink import RunHandle
+from gridlink.apps.archive import hooks
 from gridlink.folder import outside_files
 from gridlink.folder.past import seal_now
 from gridlink.launch import local
@@ -58,9 +59,9 @@ def test_every_start_and_rewind_is_listed_whether_the_run_is_live_or_stopped(run
         run.kill_broker(name)
     run.up()
     rewind(run.folder, 0)
-    live = handle.past()
+    live = hooks.past(handle)
     run.down()
-    assert handle.past() == live and live.rewinds == (10, 0)
+    assert hooks.past(handle) == live and live.rewinds == (10, 0)
     assert listed(live) == [
         ("clean", 0, 0),
         ("rewind", 10, 1),
@@ -73,24 +74,24 @@ def test_every_start_and_rewind_is_listed_whether_the_run_is_live_or_stopped(run
 
 def test_an_edit_and_a_branch_keep_the_list(run):
     rewind(run.folder, 10)
-    before = RunHandle(run.dir).past()
+    before = hooks.past(RunHandle(run.dir))
     branch(run.folder, child := RunFolder(run.path / "child"), 10)
-    theirs = RunHandle(child).past()
+    theirs = hooks.past(RunHandle(child))
     assert theirs.starts[:-1] == before.starts and theirs.seal not in ("", before.seal)
     local.up(run.folder.manifest().run, run.folder, redecompose=True)
-    after = RunHandle(run.dir).past()
+    after = hooks.past(RunHandle(run.dir))
     assert (after.seal, after.starts[:-1]) == (before.seal, before.starts)
     assert listed(after)[-1] == ("clean", 10, 1)
 
 
 def test_a_rename_a_link_and_a_backup_leave_the_seal_intact(times, run):
-    name = RunHandle(run.dir).past().seal
+    name = hooks.past(RunHandle(run.dir)).seal
     shell("cp -a", run.dir, run.path / "backup")
     run.dir.symlink_to(renamed := run.dir.rename(run.path / "renamed"))
-    assert name and RunHandle(renamed).past().seal == name
-    assert not RunHandle(renamed).has_other_folder_at(run.dir)
-    assert RunHandle(renamed).has_other_folder_at(run.path / "backup")
-    assert RunHandle(run.up().dir).past().seal == name
+    assert name and hooks.past(RunHandle(renamed)).seal == name
+    assert not hooks.has_other_folder_at(RunHandle(renamed), run.dir)
+    assert hooks.has_other_folder_at(RunHandle(renamed), run.path / "backup")
+    assert hooks.past(RunHandle(run.up().dir)).seal == name
     assert len([*run.dir.glob("seal.*")]) == 1
 
 
@@ -98,25 +99,26 @@ def test_a_rename_a_link_and_a_backup_leave_the_seal_intact(times, run):
 def test_no_copy_has_an_intact_seal(times, run, how):
     shell(how, run.dir, run.path / "copy")
     copy = RunHandle(run.path / "copy")
-    assert not copy.is_sealed and copy.past().seal == ""
-    assert copy.has_other_folder_at(run.dir) and not copy.has_other_folder_at(run.path)
+    assert not RunFolder(copy.path).is_sealed() and hooks.past(copy).seal == ""
+    assert hooks.has_other_folder_at(copy, run.dir)
+    assert not hooks.has_other_folder_at(copy, run.path)
 
 
 def test_a_backup_that_is_copied_over_the_folder_breaks_the_seal(times, run):
-    name = RunHandle(run.dir).past().seal
+    name = hooks.past(RunHandle(run.dir)).seal
     shell("cp -a", run.dir, backup := run.path / "backup")
     run.up().down()
     shutil.rmtree(run.dir / "data")
     shell("cp -a", f"{backup}/.", run.dir)
-    assert not RunHandle(run.dir).is_sealed
+    assert not RunFolder(run.dir).is_sealed()
     drawn = seal_now(run.folder).seal
-    assert drawn not in ("", name) and RunHandle(run.up().dir).past().seal == drawn
+    assert drawn not in ("", name) and hooks.past(RunHandle(run.up().dir)).seal == drawn
 
 
 def test_a_new_mode_does_not_break_the_seal_of_a_live_run(times, run):
     run.up()
     shell("chmod u-w", *run.dir.glob("seal.*"))
-    assert RunHandle(run.dir).is_sealed
+    assert RunFolder(run.dir).is_sealed()
 
 
 def test_a_live_run_whose_seal_is_purged_still_serves_its_ranks_and_stops_in_order(run):
@@ -151,7 +153,7 @@ def test_another_run_is_no_other_folder_of_this_one(run, story):
     (other := story(TEXT)).down()
     os.mkfifo(run.path / "run.json")
     for place in other.dir, run.path, run.path / "nowhere":
-        assert not RunHandle(run.dir).has_other_folder_at(place)
+        assert not hooks.has_other_folder_at(RunHandle(run.dir), place)
 
 
 @pytest.mark.parametrize("is_copy", [False, True])

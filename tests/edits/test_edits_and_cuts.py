@@ -3,6 +3,7 @@
 import pytest
 
 import gridlink
+from gridlink.apps import stand_in_hooks
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rewinding import choose_cut
 from gridlink.config.runfile import parse
@@ -103,7 +104,7 @@ def test_a_consumer_that_gains_checkpoints_goes_on_from_a_read_that_its_cut_kept
 def test_a_model_that_takes_over_from_a_stand_in_is_a_model(story):
     run = story(pair(CUTS))
     run.link("ocean").abort()
-    gridlink.RunHandle(run.dir).declare_timeless("ocean")
+    stand_in_hooks.declare_timeless(gridlink.RunHandle(run.dir), "ocean")
     put(run.link("ocean"), 0, 10)
     run.down()
     more = pair(CUTS).replace("fields.x =", "fields.y = {}\nfields.x =")

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from gridlink import ConfigError, Timeout
+from gridlink.apps import stand_in_hooks
 from gridlink.client import admin
 from gridlink.edits import handover, kept_reads
 from gridlink.launch.rewind import rewind
@@ -128,7 +129,7 @@ def test_a_mean_that_a_rewind_opens_again_has_the_cells_of_both_masks(
 
     def stand_in(grid):
         link = run.link("ocean", grid=grid)
-        RunHandle(run.dir).declare_timeless("ocean")
+        stand_in_hooks.declare_timeless(RunHandle(run.dir), "ocean")
         return link
 
     def is_under_way():

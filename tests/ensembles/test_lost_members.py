@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 import gridlink
+from gridlink.apps.archive import hooks
 from gridlink.apps.archive.dropped import require_saved_reads
 from gridlink.config.coupling import inputs_of
 from gridlink.config.runfile import parse
@@ -201,11 +202,12 @@ def test_a_guest_misses_a_lost_member_and_the_member_cannot_join(start_run):
     assert frame["sst"][2].data == pytest.approx(members_at(2 * DAY, {})[2], rel=1e-13)
 
 
-def test_a_guest_archiver_owes_the_reads_that_the_other_members_have_saved():
+def test_a_guest_archiver_owes_the_reads_that_the_other_members_have_saved(monkeypatch):
     run = parse(LOSING)
     sea = replace(inputs_of(run.components, "archiver")["sea"], lost={1: DAY})
     unsaved = {"ocean@0.surface": 2 * DAY, "ocean@1.surface": DAY, "ocean@2.surface": 2 * DAY}
-    handle, link = Mock(unsaved_at_stop=lambda _: unsaved), Mock(couplings={"sea": sea})
+    monkeypatch.setattr(hooks, "unsaved_at_stop", lambda *_: unsaved)
+    handle, link = Mock(), Mock(couplings={"sea": sea})
     require_saved_reads(handle, link, {"sea": 3 * DAY})
     with pytest.raises(gridlink.DataLost, match="before this guest had archived sea at t=172800"):
         require_saved_reads(handle, link, {"sea": 2 * DAY})

@@ -7,6 +7,7 @@ from itertools import count
 import pytest
 
 import gridlink
+from gridlink.apps.archive import hooks
 from gridlink.client import admin
 from gridlink.launch.supervision.last_reads import LastReads
 from tests.harness import cli, gridlink_command, wait_until
@@ -244,7 +245,7 @@ def test_one_that_asks_for_the_runs_past_as_it_stops_waits_for_no_coordinator(
 ):
     run = lone_ocean(start_run, "").up()
     handle, locate = gridlink.RunHandle(run.dir), admin.RunLocator
-    before = handle.past()
+    before = hooks.past(handle)
 
     def stop_first(*arguments):
         monkeypatch.setattr(admin, "RunLocator", locate)
@@ -252,7 +253,7 @@ def test_one_that_asks_for_the_runs_past_as_it_stops_waits_for_no_coordinator(
         return locate(*arguments)
 
     monkeypatch.setattr(admin, "RunLocator", stop_first)
-    assert handle.past() == before and handle.stopped
+    assert hooks.past(handle) == before and handle.stopped
 
 
 def test_no_job_waits_for_a_mean_that_it_has_not_completed(start_run):

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 import gridlink
+from gridlink.apps.archive import hooks
 from tests.harness import PATIENCE, cli, gridlink_command, wait_until
 from tests.support.mishaps import cut_power
 from tests.support.restart.horizons import assert_refused, with_lost_reads
@@ -178,7 +179,7 @@ def test_no_power_cut_takes_a_step_from_a_reader_that_prevents_it(story, who, in
         inputs = {"ocean": {"from": "ocean.out", **input}}
         air = gridlink.attach("air", inputs, grid=GRID, run=run.dir, lost_reads="prevent")
     elif who == "archiver":
-        with gridlink.RunHandle(run.dir).as_archiver():
+        with hooks.as_archiver():
             air = run.link("air", broker="b2")
     else:
         air = run.link("air", broker="b2")

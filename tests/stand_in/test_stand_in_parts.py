@@ -7,6 +7,7 @@ import pytest
 import xarray
 
 import gridlink
+from gridlink.apps.viewer import hooks
 from gridlink.client import admin
 from tests.harness import gridlink_command
 from tests.support.edits.editing import edit
@@ -96,7 +97,7 @@ def test_the_viewer_may_look_past_the_region(start_run, forcing):
     run = start_run(RUN)
     with run.join("coast", grid=REGION):
         run.start([*forcing, "--until", "0"]).result()
-        with gridlink.RunHandle(run.dir).as_viewer(), guest(run, FAR) as viewer:
+        with hooks.as_viewer(), guest(run, FAR) as viewer:
             assert not viewer.get("in", viewer.next_time("in"), timeout=60)["x"].count()
 
 

@@ -6,7 +6,8 @@ from functools import partial
 import numpy as np
 import pytest
 
-from gridlink import RunHandle, Timeout, attach
+from gridlink import Timeout, attach
+from gridlink.apps.viewer import hooks
 from gridlink.client.joining.mask_gate import set_gates
 from gridlink.client.net.discovery import STARTED_BY
 from gridlink.launch.rewind import branch
@@ -215,7 +216,7 @@ def test_a_guest_that_has_filled_is_not_forgotten(meanwhile, start_run, tmp_path
 @pytest.mark.parametrize("is_viewer", [False, True])
 def test_a_viewer_or_a_plain_guest_holds_back_no_mask(is_viewer, start_run, tmp_path):
     run = start_run(run_file())
-    with RunHandle(run.dir).as_viewer() if is_viewer else nullcontext():
+    with hooks.as_viewer() if is_viewer else nullcontext():
         job_with_a_guest(run, tmp_path, method="nearest" if is_viewer else "conservative")
     up_anew(run)
     job(run, tmp_path, (2, 0), "1d").result()

@@ -12,6 +12,7 @@ from functools import partial
 import numpy as np
 
 from gridlink import ConfigError, Grid, RunHandle
+from gridlink.apps import mask_hooks
 from gridlink.apps.archive.target import bare
 from gridlink.forcing import Forcing, ForcingData, masks_any_source
 from gridlink.geometry import Cells
@@ -25,10 +26,10 @@ def as_stored_or_wider(
     handle: RunHandle, component: str, forcing: Forcing, begun: Mapping[str, Cells]
 ) -> ForcingData:
     make = partial(ForcingData, handle, component, narrow=False)
-    if (before := handle.carried_spec(component)) is None:
+    if (before := mask_hooks.carried_spec(handle, component)) is None:
         return make(forcing, begun=begun)
     stored = make(replace(forcing, keep_mask=True), begun=begun).grids
-    rejoined = handle.joined_cells(component)
+    rejoined = mask_hooks.joined_cells(handle, component)
     data = make(forcing, begun=rejoined or begun, widen=not rejoined)
     wider = [name for name, grid in data.grids.items() if grid.digest != stored[name].digest]
     for name in () if rejoined else wider:
@@ -39,7 +40,7 @@ def as_stored_or_wider(
         refuse_changing_reads(handle, component, name, f"{found}.")
         log.warning("%s. From now on, %s does not mask them.", found, component)
     for name in () if rejoined else wider:
-        handle.note_widening(stored[name].digest, data.grids[name])
+        mask_hooks.note_widening(handle, stored[name].digest, data.grids[name])
     return data
 
 
@@ -48,9 +49,9 @@ def refuse_changing_reads(handle: RunHandle, component: str, grid: str, found: s
 
     `found` says which values the mask hides. With `--remask`, the user has accepted the change.
     """
-    if handle.may_remask(component):
+    if mask_hooks.may_remask(handle, component):
         return
-    if reader := handle.mask_reader(component, grid):
+    if reader := mask_hooks.mask_reader(handle, component, grid):
         raise ConfigError(
             f"{found} But {reader} in the records that have no value there. To accept that, start "
             "the job with --remask. To go on without those values, give the stand-in --keep-mask."

@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from gridlink import RunHandle
+from gridlink.apps.archive import hooks
 from gridlink.errors import GridlinkError
 from gridlink.folder import outside_files, stop_note
 from gridlink.util.outside import manifest, notes
@@ -25,7 +26,7 @@ def prepare(handle: RunHandle) -> None:
             with suppress(GridlinkError, OSError):
                 if _is_the_originals(handle, root):
                     notes.forget_folder(handle.path, root)
-                elif _lacks_pages(root) and not (handle.is_apart or is_recording(root)):
+                elif _lacks_pages(root) and not (hooks.is_apart(handle) or is_recording(root)):
                     from gridlink.apps.archive.retired import convert
 
                     convert(handle, root)
@@ -34,10 +35,11 @@ def prepare(handle: RunHandle) -> None:
 def _is_the_originals(handle: RunHandle, root: Path) -> bool:
     holders = (page.holder for name in manifest.names(root) if (page := manifest.read(root, name)))
     if not any(
-        each.folder and handle.has_other_folder_at(os.fsdecode(each.folder)) for each in holders
+        each.folder and hooks.has_other_folder_at(handle, os.fsdecode(each.folder))
+        for each in holders
     ):
         return False
-    claims = [*outside_files.claims(RunFolder(handle.path), handle.claimant(), root)]
+    claims = [*outside_files.claims(RunFolder(handle.path), hooks.claimant(handle), root)]
     return bool(claims) and all(claim.past.starts and claim.original() for claim in claims)
 
 
@@ -50,7 +52,7 @@ def take_back(handle: RunHandle) -> None:
     if any(map(os.path.exists, notes.known_folders(handle.path))):
         from gridlink.apps.archive.retired import take_back_elsewhere
 
-        take_back_elsewhere(handle, handle.claimant())
+        take_back_elsewhere(handle, hooks.claimant(handle))
 
 
 @contextmanager
@@ -64,5 +66,7 @@ def taking_back(handle: RunHandle) -> Iterator[None]:
     finally:
         with suppress(GridlinkError, OSError):
             # A machine's own folder may have missed rewinds, unless it saw this job end.
-            if handle.stopped and (not handle.is_apart or stop_note.read(folder).generation > last):
+            if handle.stopped and (
+                not hooks.is_apart(handle) or stop_note.read(folder).generation > last
+            ):
                 take_back(handle)

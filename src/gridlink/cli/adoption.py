@@ -6,7 +6,7 @@ from os.path import normpath
 from pathlib import Path
 
 from gridlink import RunHandle
-from gridlink.apps.archive import retired
+from gridlink.apps.archive import hooks, retired
 from gridlink.cli.abandoned_files import prepare
 from gridlink.client.offline import recording_manifest
 from gridlink.config.spec import RunSpec
@@ -31,7 +31,7 @@ def adopt(folder: RunFolder, named: Sequence[Path], lag: int | None) -> Iterator
             "this command again."
         )
     prepare(handle)
-    claimant, has_any = handle.claimant(), False
+    claimant, has_any = hooks.claimant(handle), False
     for root in map(StrictPath, named or notes.known_folders(folder.path)):
         if is_recording(root):
             inputs = recording_manifest.adopt(folder, claimant, root)

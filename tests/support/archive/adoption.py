@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridlink import ConfigError, RunHandle
+from gridlink.apps.archive import hooks
 from gridlink.apps.archive.zarr_series import every_series
 from gridlink.util.outside import manifest
 from gridlink.util.outside.stretches import EARLIER
@@ -40,10 +41,10 @@ def adopted(run, *folders):
 
 
 def refused_rewind(run, to, *folders):
-    before = RunHandle(run.dir).past().rewinds, *map(snapshot, folders)
+    before = hooks.past(RunHandle(run.dir)).rewinds, *map(snapshot, folders)
     done = cli("rewind", "--dir", run.dir, "--to", to)
     assert done.returncode == 1 and "gridlink adopt" in done.stderr, done.stderr
-    assert (RunHandle(run.dir).past().rewinds, *map(snapshot, folders)) == before
+    assert (hooks.past(RunHandle(run.dir)).rewinds, *map(snapshot, folders)) == before
     return done.stderr
 
 
@@ -63,7 +64,7 @@ def as_left_by(release, home, out):
     if not release:
         return
     handle, home = RunHandle(home := getattr(home, "dir", home)), home.resolve()
-    place, run_id = handle._folder.seal_name(), handle.earlier_folder().lineage[-1]
+    place, run_id = handle._folder.seal_name(), hooks.earlier_folder(handle).lineage[-1]
     for name in manifest.names(out):
         page = manifest.read(out, name)
         work = out / f".gridlink/{name}-{page.content}"

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import structs
 
 from gridlink import Grid
+from gridlink.apps import mask_hooks
 from gridlink.apps.consumer import Consumer
 from gridlink.geometry import Bools, Cells
 
@@ -25,7 +26,7 @@ def with_dried(
     if not (old and _are_alike(old, now)):
         return unchanged
     reads = (each.input for each in consumer.couplings.values() if each.input.grid == name)
-    if (may_remask := handle.may_remask(who)) and not any(read.seams for read in reads):
+    if (may_remask := mask_hooks.may_remask(handle, who)) and not any(read.seams for read in reads):
         return unchanged
     wide, dried = grid, old.mask & ~now.mask
     if dried.any():
@@ -37,7 +38,7 @@ def with_dried(
             shown = _grid(cells, now.mask)
             shown.digest = grid.digest
     for digest in () if may_remask else digests - {wide.digest}:  # A stand-in's mask has widened.
-        handle.note_widening(digest, wide)
+        mask_hooks.note_widening(handle, digest, wide)
     return wide, shown, dried if dried.any() else None
 
 

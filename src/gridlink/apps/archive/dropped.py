@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 from gridlink import Link, RunHandle
+from gridlink.apps.archive import hooks
 from gridlink.errors import DataLost
 from gridlink.spec import Coupling
 
@@ -13,7 +14,7 @@ def require_saved_reads(handle: RunHandle, link: Link, due: Mapping[str, int] | 
     `due` is None if the stop came before the guest had learnt where it goes on.
     """
     reads = {name: c.first for name, c in link.couplings.items()} if due is None else due
-    unsaved = handle.unsaved_at_stop(link) if reads else {}
+    unsaved = hooks.unsaved_at_stop(handle, link) if reads else {}
     for name, t in reads.items():
         if all(_may_be_saved(unsaved, part, t) for part in link.couplings[name].parts_in(t)):
             read = f"its next read of {name}" if due is None else f"{name} at t={t}"

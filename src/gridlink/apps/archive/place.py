@@ -11,6 +11,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from gridlink import Grid, Link, RunHandle
+from gridlink.apps.archive import hooks
 from gridlink.apps.archive.compression import Compressor
 from gridlink.apps.archive.contents import (
     HIDDEN,
@@ -60,7 +61,7 @@ class Place:
         self.handle, self.run, self.target = handle, handle.spec(), target
         self.coupling, self.cells, self.out, self.monthly = target.coupling, cells, out, monthly
         self._in_run_folder = out.resolve().is_relative_to(handle.path.resolve())
-        self.is_apart = handle.is_apart
+        self.is_apart = hooks.is_apart(handle)
         if monthly:
             self._check_months()
         content, self.plain = self._content()
@@ -76,7 +77,7 @@ class Place:
         self.spare: Path | None = None
         """Where the run's folder has the monthly totals too, so that a backup has its own."""
         self._open(out)
-        self.stored = handle.stored_drafts(self.work, lambda name: self.meaning.changed(name))
+        self.stored = hooks.stored_drafts(self.work, lambda name: self.meaning.changed(name))
         others = [each.names() for each in self._series(out, format != "zarr")]
         if any(others) or (format == "zarr" and self.stored.exist()):
             raise ConfigError(
@@ -355,5 +356,5 @@ class Place:
                         return content, shown
         files = {"weights": basename(read.weights), "initial": basename(read.initial)}
         read = replace(read, vectors=(), **files)
-        names = [named(read, digest)[:20] for digest in self.handle.lineage(grid)]
+        names = [named(read, digest)[:20] for digest in hooks.lineage(self.handle, grid)]
         return next((each for each in names if self._work_folder(each).exists()), names[0]), None

@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from gridlink import Link
+from gridlink.apps.archive import hooks
 from gridlink.apps.consumer import Consumer
 from gridlink.apps.polling import IN_BACKGROUND, interval
 from gridlink.errors import ConfigError, EndOfStream, PeerLost, PeerStalled, Timeout
@@ -41,7 +42,7 @@ def components_in(folder: Path) -> set[str]:
 class Ranks:
     def __init__(self, consumer: Consumer, folder: Path) -> None:
         self._consumer, self._folder = consumer, folder
-        self._run_folder = consumer.handle.given_path.resolve()
+        self._run_folder = hooks.given_path(consumer.handle).resolve()
         self._passed: dict[str, int] = {}
         self._away_since: dict[tuple[int, int, str], float] = {}
         self._asked = time.monotonic()

@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from gridlink import RunHandle
+from gridlink.apps.archive import hooks
 from gridlink.apps.archive.contents import HIDDEN, PASSES
 from gridlink.apps.archive.files import InputFiles, page_of
 from gridlink.apps.archive.upgrade.pages import converted, earlier_inputs
@@ -29,7 +30,7 @@ log = logging.getLogger(__name__)
 def take_back_retired(consumer: Consumer, out: Path, contents: Mapping[str, str]) -> None:
     """Before the rank joins. `contents` tells what each of its own inputs writes."""
     handle = consumer.handle
-    claimant = handle.claimant(consumer.run.stalled)
+    claimant = hooks.claimant(handle, consumer.run.stalled)
     _visit_all(handle, claimant, out, contents)
     if consumer.own_rank == 0:
         take_back_elsewhere(handle, claimant, out)
@@ -54,7 +55,7 @@ def convert(handle: RunHandle, out: Path) -> None:
             manifest.write(fence.root, name, page)
 
     def due(root: Path, name: str) -> Page | None:
-        page, claimant = page_of(handle, root, out, name), handle.claimant()
+        page, claimant = page_of(handle, root, out, name), hooks.claimant(handle)
         if not (page and page.holder.start == EARLIER):
             return None
         if Claim(claimant, claimant.past(), out, name, page).original():

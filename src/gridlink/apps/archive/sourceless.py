@@ -11,6 +11,7 @@ from contextlib import suppress
 import numpy as np
 
 from gridlink import Frame, Grid, Link
+from gridlink.apps.archive import hooks
 from gridlink.apps.archive.bands import cells_in
 from gridlink.apps.consumer import Consumer
 from gridlink.errors import Timeout
@@ -45,7 +46,7 @@ def _sourceless_ranks(consumer: Consumer, link: Link, name: str, t: int) -> set[
     pause = 0.01
     while True:
         with suppress(Timeout):
-            return consumer.handle.sourceless_ranks(link.component, name, since=t)
+            return hooks.sourceless_ranks(consumer.handle, link.component, name, since=t)
         consumer.handle.raise_if_stopped()
         time.sleep(pause := min(2 * pause, _LONGEST_PAUSE))
 

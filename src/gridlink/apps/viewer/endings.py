@@ -2,6 +2,7 @@
 
 from gridlink import RunHandle
 from gridlink.apps.monitor.overview import Finding
+from gridlink.apps.viewer import hooks
 from gridlink.apps.viewer.events import closed
 from gridlink.dates import with_dates
 from gridlink.spec import RunSpec
@@ -29,7 +30,7 @@ def after_closes(run: RunSpec, status: Status) -> Finding | None:
 
 def after_stop(handle: RunHandle, run: RunSpec, last: Status | None) -> Finding:
     """What to say of a run whose brokers have stopped, given their last status."""
-    notice = handle.notice  # It goes only once the end is recorded.
+    notice = hooks.notice(handle)  # It goes only once the end is recorded.
     ending, why = handle.ending, with_dates(handle.failure, run).rstrip(".")
     if ending == "left":
         return Finding("fault", f"The job was cut short, and the next can resume. {why}.")

@@ -8,6 +8,7 @@ from contextlib import suppress
 import numpy as np
 
 from gridlink import Grid, Timeout
+from gridlink.apps import mask_hooks
 from gridlink.apps.choices import regular_grid, same_edges
 from gridlink.apps.consumer import Consumer
 from gridlink.geometry import Bools
@@ -61,7 +62,7 @@ class Regions:
     def _is_forgotten(self) -> bool:
         """A power cut takes the join of a shard that had never been written."""
         with suppress(Timeout):
-            return not self._handle.joined_cells(self._component)
+            return not mask_hooks.joined_cells(self._handle, self._component)
         return False
 
     def _map_of(self, sources: Sequence[Source], covers: Mapping[Source, Bools]) -> Grid:

@@ -12,6 +12,7 @@ from gridlink.apps import guests
 from gridlink.apps.consumer import Consumer, Defaults, OnFrame, Read
 from gridlink.apps.monitor.overview import Finding
 from gridlink.apps.monitor.screen import live_status
+from gridlink.apps.viewer import hooks
 from gridlink.apps.viewer.regions import Regions, globe
 from gridlink.apps.viewer.server import serving
 from gridlink.apps.viewer.site import Edition, Site
@@ -49,7 +50,7 @@ def view(
     with watcher.watching(), serving(site, port, will) as address, _closing(site, handle):
         write_whole(file := handle.path / f"{consumer.name}.url", f"{address}\n".encode())
         if stay and consumer.inputs is None:
-            handle.declare_staying(consumer.name)
+            hooks.declare_staying(handle, consumer.name)
         if not sys.stdout.isatty():  # Others may read a log.
             address = f"{address.partition('#')[0]}, and its address with the key is in {file}"
         print(f"The viewer is at {address}", flush=True)
@@ -67,7 +68,7 @@ def view(
             if not stay:
                 return
             if consumer.inputs is None and site.halt is _ENDED and not handle.removed:
-                handle.declare_staying(consumer.name, has_ended=True)
+                hooks.declare_staying(handle, consumer.name, has_ended=True)
             print(f"{site.halt.text} Press Ctrl-C to stop serving the page.", flush=True)
             reader.await_resumption(watcher)
             print("The run has been resumed.", flush=True)
@@ -82,9 +83,11 @@ def _closing(site: Site, handle: RunHandle) -> Iterator[None]:
         raise
     finally:
         try:
-            site.close(lambda: handle.notice, await_ending=site.halt is _ENDED or handle.stopped)
+            site.close(
+                lambda: hooks.notice(handle), await_ending=site.halt is _ENDED or handle.stopped
+            )
         except KeyboardInterrupt:  # Its supervisor has heard only now.
-            site.close(lambda: handle.notice, await_ending=False)
+            site.close(lambda: hooks.notice(handle), await_ending=False)
             raise
 
 
@@ -107,7 +110,7 @@ class _Reader:
         if guest:
             consumer, grids = _with_grids_named_by_content(consumer, grids)
         edition = self._site.present(consumer, grids)
-        with consumer.handle.as_viewer(), consumer.joined(grids, leave_on=BaseException) as link:
+        with hooks.as_viewer(), consumer.joined(grids, leave_on=BaseException) as link:
             edition.follow(link.rewinds)
             self.joined, self._site.halt = True, None
             for read in consumer.reads(link, grids):

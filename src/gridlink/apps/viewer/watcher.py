@@ -14,6 +14,7 @@ from gridlink.apps.monitor.overview import Finding, Overview, delaying_causes, i
 from gridlink.apps.polling import ON_SCREEN, interval
 from gridlink.apps.viewer.endings import after_closes, after_stop
 from gridlink.apps.viewer.events import changes
+from gridlink.apps.viewer.hooks import StoredRewinds
 from gridlink.dates import time_label
 from gridlink.errors import GridlinkError, Timeout
 from gridlink.spec import RunSpec
@@ -55,6 +56,7 @@ class Watcher:
     def __init__(self, handle: RunHandle) -> None:
         self._handle = handle
         self._run = handle.spec()
+        self._stored_rewinds = StoredRewinds(handle)
         self._rest = interval(self._run, ON_SCREEN)
         self._wanted = threading.Event()
         self._status: Status | None = None
@@ -144,7 +146,7 @@ class Watcher:
     def _rewinds_since(self, last: Status, seen: Sighting) -> tuple[int, ...]:
         rewinds = seen.rewinds
         with suppress(GridlinkError, OSError):  # The records are being changed.
-            rewinds = self._handle.stored_rewinds()
+            rewinds = self._stored_rewinds.read()
         return rewinds[len(last.rewinds) :]
 
 

@@ -14,6 +14,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gridlink import RunHandle
+from gridlink.apps.archive import hooks
 from gridlink.apps.archive.contents import (
     HIDDEN,
     before_edits,
@@ -54,7 +55,7 @@ def converted(
     handle: RunHandle, out: Path, name: str, writer: Writer | None = None, is_adopted: bool = False
 ) -> Page | None:
     """None if no earlier release has written the input there for this run."""
-    writers, folder = out / HIDDEN / f"{name}.writers", handle.earlier_folder()
+    writers, folder = out / HIDDEN / f"{name}.writers", hooks.earlier_folder(handle)
     is_lost = manifest.has_had_page(out, name)
     entries = [] if is_lost else notes.entries(writers)
     works = (_WORK.fullmatch(each.name) for each in (out / HIDDEN).glob(f"{name}-*"))
@@ -67,7 +68,7 @@ def converted(
     if not (is_ours or (writer and content == writer[0])):
         return _strangers(writers, content, runs) if writer and entries else None
 
-    claimant = handle.claimant()
+    claimant = hooks.claimant(handle)
     past = claimant.past()
     signed = [] if is_lost else notes.signatures(out / HIDDEN / f"{name}-{content}")
     # The earliest releases signed nothing, and a machine's own folder has no seal name.
@@ -146,12 +147,12 @@ def _lives(
     Each holds from that file on, until a later one does. Those that are known to have been
     abandoned come last, since they signed no file that was written again afterwards.
     """
-    folder, abandoned = handle.earlier_folder(), []
+    folder, abandoned = hooks.earlier_folder(handle), []
     for signature in signed:
         reads, noted = signature.reads, folder.progress(signature.life)
         if (first := dating.first_of(signature)) is None:
             continue
-        if handle.is_apart:
+        if hooks.is_apart(handle):
             seen = signature.starts_seen()
             is_known = not folder.has_abandoned(signature.life, seen, past.earlier)
             found = [(EARLIER if is_known else folder.abandoned, is_known, signature, first)]

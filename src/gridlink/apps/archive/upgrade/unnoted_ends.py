@@ -13,6 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gridlink import Grid, RunHandle
+from gridlink.apps.archive import hooks
 from gridlink.apps.archive.contents import before_edits, content_hash, ends_are_open
 from gridlink.apps.archive.series import Series
 from gridlink.apps.archive.zarr_series import ZarrSeries
@@ -40,7 +41,7 @@ def were_open(
         forms = read, replace(read, vectors=())
         return any(content_hash(token, each, digest).startswith(content) for each in forms)
 
-    for coupling, digests in handle.guest_inputs(name):
+    for coupling, digests in hooks.guest_inputs(handle, name):
         if any(is_it(coupling.input, digest) for digest in digests):
             return ends_are_open(coupling)
     for series in Series(name, out, out), ZarrSeries(name, out, out, str):
@@ -75,7 +76,7 @@ def _digests(
     handle: RunHandle, file: AbstractContextManager[Path], shapes: Collection[tuple[int, ...]]
 ) -> Iterator[str]:
     """Of the grids that the file may be on: a source's, one of its size, or the one that it has."""
-    yield from handle.grid_digests()
+    yield from hooks.grid_digests(handle)
     yield from (regular_grid(shape[-1], shape[-2]).digest for shape in shapes if len(shape) > 2)
     with suppress(Exception), file as path:  # A user may have changed a store in any way.
         shown = Grid.from_file(path)
