@@ -7,7 +7,6 @@ from gridlink.errors import ConfigError, RunStopped
 from gridlink.folder import locks, stop_note
 from gridlink.folder.ownership import require_own
 from gridlink.folder.stored_run import StoredRun
-from gridlink.folder.upgrade.conversion import convert
 from gridlink.util.starts import Past
 from gridlink.wire.folder import RunFolder
 
@@ -37,6 +36,5 @@ def seal_now(folder: RunFolder) -> Past:
                     f"A change was interrupted in {folder.path}. `gridlink up` ends it."
                 )
             require_own(folder)
-            convert(folder)
             folder.reseal()
         return past_of(folder)

@@ -15,7 +15,6 @@ from gridlink.config.spec import RunSpec
 from gridlink.edits.handover import has_store, refuse_earlier_carryovers
 from gridlink.errors import ConfigError
 from gridlink.folder import locks, map_digests
-from gridlink.folder.upgrade.conversion import convert
 from gridlink.plan.second_order_maps import refuse_maps_for_gradients
 from gridlink.util import module_cache_writer
 from gridlink.util.mounts import mounts_of
@@ -37,7 +36,6 @@ def begin_job(
     if apart and folder.manifest_file.exists():
         manifest = replace(manifest, unnoted=folder.manifest().unnoted)
     is_upgraded = lacks_notes(folder)
-    convert(folder)
     folder.create(manifest, token, apart)
     if is_upgraded and not apart:
         note_unknown(folder, manifest.run)

@@ -24,7 +24,6 @@ from gridlink.folder import locks, map_digests
 from gridlink.folder.next_start import check_rewind
 from gridlink.folder.ownership import require_own
 from gridlink.folder.stored_run import StoredRun
-from gridlink.folder.upgrade.conversion import convert
 from gridlink.launch import local
 from gridlink.util.durable import sync_folder, write_whole
 from gridlink.util.provenance import provenance_of
@@ -70,7 +69,6 @@ def rewind(folder: RunFolder, wanted: int | None) -> tuple[int, list[str]]:
         if (manifest := folder.manifest()).format < FORMAT:  # Its release cannot read the record.
             if manifest.format < WITH_CHANGEOVERS:
                 refuse_half_planned(manifest.run, folder, cut)
-            convert(folder)
             folder.reseal()
         stored_run.store(cut)
         return cut, lines

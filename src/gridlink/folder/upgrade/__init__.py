@@ -1,1 +1,0 @@
-"""Converts the folder of an earlier release, once."""
