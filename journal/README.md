@@ -193,6 +193,7 @@ Read these first, in this order. The sections below list every entry, by subject
 - [What a resumed run does when its weights or grids were wrong](weights-of-an-earlier-release.md)
 - [Old grids, second-order maps and inferred cells](old-grids-and-what-files-leave-out.md)
 - [No rank joins while a mean would lack a new mask's cells](reopened-means-of-0-6-0.md)
+- [The layout: what moved, and what could not](layout.md)
 
 ## Measurements
 
