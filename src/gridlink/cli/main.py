@@ -89,7 +89,8 @@ def main() -> None:
 def _obey(wanted: str) -> None:
     logging.basicConfig(format="gridlink: %(message)s")
     reword_log(dated)
-    logging.getLogger("gridlink.launch").setLevel(logging.INFO)
+    for package in ("launch", "edits", "folder"):
+        logging.getLogger(f"gridlink.{package}").setLevel(logging.INFO)
     try:
         build(wanted)(prog_name="gridlink")
     except GridlinkError as error:
