@@ -196,8 +196,9 @@ def test_a_model_that_stopped_past_its_checkpoint_has_the_new_cells_after_a_rewi
 SECOND_RANK_IS_LATE = """
 import os, time
 from gridlink import RunHandle
+from gridlink.apps.mask_hooks import carried_spec
 run = RunHandle(os.environ["GRIDLINK_RUN"])
-while os.environ["GRIDLINK_RANK"] == "1" and run.carried_spec("files"):
+while os.environ["GRIDLINK_RANK"] == "1" and carried_spec(run, "files"):
     if "does not mask them" in (run.path / "logs/files.0.log").read_text():
         break
     time.sleep(0.05)
