@@ -1,7 +1,9 @@
 """A model time in a message gets its date, and nothing else in it changes."""
 
+from datetime import datetime, timedelta
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from gridlink.config.dated_messages import with_dates
@@ -31,6 +33,22 @@ def test_each_time_gets_its_date_once(text, dated):
 )
 def test_what_is_no_model_time_of_gridlinks_stays(text):
     assert with_dates(text, RUN) == text
+
+
+@pytest.mark.parametrize(
+    "t",
+    [
+        datetime(2030, 1, 2, 6),
+        np.datetime64("2030-01-02T06", "ns"),
+        *(timedelta(hours=hours) for hours in (6, 30, 60)),
+        *(np.timedelta64(3, unit) for unit in ("W", "D", "h", "m", "s", "ns")),
+    ],
+    ids=str,
+)
+def test_a_call_made_by_date_or_duration_is_quoted_as_it_was_made(t):
+    assert with_dates(f'put("x", t={t}): the next is at t=60.', RUN) == (
+        f'put("x", t={t}): the next is at t=60 (2030-01-01 00:01).'
+    )
 
 
 def test_the_date_is_of_the_runs_calendar():

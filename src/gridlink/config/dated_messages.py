@@ -10,9 +10,12 @@ from gridlink.config.quantities import duration_text
 from gridlink.config.spec import RunSpec
 from gridlink.config.times.calendars import date_text
 
+_NOT_SECONDS = r"\w|[-:.]\d| (?:days?|weeks|hours|minutes|[a-z]*seconds)\b"
+"""What follows the first digits of a date or a duration, which a call may be given as its time."""
 _TIME = re.compile(
     r'^ {4}.*|"[^"\n]*"'  # A model's output is indented, and a user's text is quoted.
-    r"|(?<![\w-])t=(?P<time>-?\d{1,15})(?!\w|\.\d| \(-?\d{4,}-)(?P<length> \(\d+[a-z]+\))?",
+    r"|(?<![\w-])t=(?P<time>-?\d{1,15})"
+    rf"(?!{_NOT_SECONDS}| \(-?\d{{4,}}-)(?P<length> \(\d+[a-z]+\))?",
     re.MULTILINE,
 )
 
