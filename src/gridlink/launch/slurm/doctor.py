@@ -30,6 +30,8 @@ from gridlink.wire.shared_memory import SharedMemory
 _PORT_SECONDS = 10.0
 _MPI_SECONDS = 60.0
 _SLOW_SYNC, _SLOW_WRITE = 0.5, 0.1
+_STREAMS = 16
+"""A large node's ranks send their pieces side by side, and one stream fills no fast link."""
 _MEMORY = 32 << 20
 _NEIGHBOUR_LIMIT = Path("/proc/sys/net/ipv4/neigh/default/gc_thresh3")
 _OTHER_NEIGHBOURS = 64
@@ -74,11 +76,12 @@ def examine(job: Job, place: Path, port: int) -> Iterator[Finding]:
 def _network(job: Job) -> Finding:
     if len(job.nodes) == 1:
         return Finding("network", "Not tried, since the job has one node.")
-    found = networks.survey(job)
-    rates = ", ".join(
+    found = networks.survey(job, streams=_STREAMS)
+    rates = "; ".join(
         f"{each.interface} is out of {each.unreached_by[0]}'s reach"
         if each.unreached_by
-        else f"{each.interface} carries {each.rate / 1e6:,.0f} MB/s"
+        else f"{each.interface} carries {each.rate / 1e6:,.0f} MB/s in one stream and "
+        f"{each.joint_rate / 1e6:,.0f} in {_STREAMS}"
         for each in found
     )
     try:

@@ -18,7 +18,8 @@ import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 from ipaddress import ip_address
 from pathlib import Path
 
@@ -55,16 +56,19 @@ class Network(Struct):
     rate: float = 0.0
     """In bytes a second, of one stream from the last node to the first."""
     unreached_by: list[str] = []
+    joint_rate: float = 0.0
+    """As `rate`, of all the offer's streams at once. 0 unless it asks for several."""
 
 
 class _Offer(Struct):
     networks: list[Network]
     port: int
     secret: str
+    streams: int = 1
 
 
 def survey(
-    job: Job, switches: dict[str, str] | None = None, lock: Path | None = None
+    job: Job, switches: dict[str, str] | None = None, lock: Path | None = None, streams: int = 1
 ) -> list[Network]:
     """For a job of two nodes or more. It notes each node's switch, where Slurm knows that.
 
@@ -92,7 +96,7 @@ def survey(
                 switches[nodes[int(label)]] = words.removeprefix(_SWITCH)
         return ""
 
-    with _step(job, [first]) as listener:
+    with _step(job, [first], str(streams)) as listener:
         if offer := hear(listener, [first]):
             with _step(job, others, offer, str(lock or "")) as diallers:
                 hear(diallers, others)
@@ -111,6 +115,7 @@ def survey(
         for network, theirs in zip(networks, found, strict=True):
             network.link = min(network.link, theirs.link)
             network.rate = max(network.rate, theirs.rate)
+            network.joint_rate = max(network.joint_rate, theirs.joint_rate)
             network.unreached_by += [node for _ in theirs.unreached_by]
     for network in networks:
         network.link *= len(network.unreached_by) < len(others)
@@ -179,9 +184,9 @@ def own_networks() -> list[Network]:
     return found
 
 
-def _listen() -> None:
+def _listen(streams: int) -> None:
     with socket.create_server(("", 0), backlog=4096) as listener:
-        offer = _Offer(own_networks(), listener.getsockname()[1], secrets.token_hex(16))
+        offer = _Offer(own_networks(), listener.getsockname()[1], secrets.token_hex(16), streams)
 
         def drain(connection: socket.socket) -> None:
             buffer = bytearray(_CHUNK)
@@ -206,32 +211,50 @@ def _dial(offer: _Offer, timed: bool) -> None:
         network.unreached_by = [socket.gethostname()]
         if network.address in links:  # as a container bridge's is, on every node
             continue
-        place = network.address, offer.port
-        with suppress(OSError), socket.create_connection(place, _DIAL_SECONDS) as connection:
-            if connection.recv(len(offer.secret)) == offer.secret.encode():
+        with suppress(OSError):
+            with _connect(offer, network) as connection:
                 network.link = links.get(connection.getsockname()[0], 0)
                 network.unreached_by = []
-                network.rate = _time_stream(connection) if timed else 0.0
+                network.rate = _time_streams([connection]) if timed else 0.0
+            if timed and offer.streams > 1:
+                with ExitStack() as stack:
+                    many = (_connect(offer, network) for _ in range(offer.streams))
+                    network.joint_rate = _time_streams([*map(stack.enter_context, many)])
     print(msgspec.json.encode(offer.networks).decode(), flush=True)
 
 
-def _time_stream(connection: socket.socket) -> float:
-    chunk, sent, began = bytes(_CHUNK), 0, time.monotonic()
-    while time.monotonic() - began < _STREAM_SECONDS:
-        sent += connection.send(chunk)
-    connection.shutdown(socket.SHUT_WR)
-    connection.recv(1)
-    return sent / (time.monotonic() - began)
+@contextmanager
+def _connect(offer: _Offer, network: Network) -> Iterator[socket.socket]:
+    with socket.create_connection((network.address, offer.port), _DIAL_SECONDS) as connection:
+        if connection.recv(len(offer.secret)) != offer.secret.encode():
+            raise ConnectionError("another program has answered")
+        yield connection
+
+
+def _time_streams(connections: list[socket.socket]) -> float:
+    """The bytes a second that they carry together, each from a thread of its own."""
+    chunk, began = bytes(_CHUNK), time.monotonic()
+
+    def stream(connection: socket.socket) -> int:
+        sent = connection.send(chunk)
+        while time.monotonic() - began < _STREAM_SECONDS:
+            sent += connection.send(chunk)
+        connection.shutdown(socket.SHUT_WR)
+        connection.recv(1)
+        return sent
+
+    with ThreadPoolExecutor(len(connections)) as pool:
+        return sum(pool.map(stream, connections)) / (time.monotonic() - began)
 
 
 if __name__ == "__main__":
     levels = os.environ.get("SLURM_TOPOLOGY_ADDR_PATTERN", "node").count(".")
     if switch := os.environ.get("SLURM_TOPOLOGY_ADDR", "").split(".")[:levels]:
         print(_SWITCH + ".".join(switch), flush=True)
-    if sys.argv[1:]:
+    if sys.argv[2:]:
         is_last = int(os.environ["SLURM_PROCID"]) == int(os.environ["SLURM_NTASKS"]) - 1
         if is_last and sys.argv[2] and locks.seems_free(Path(sys.argv[2])):
             print(_LOCK_IS_UNSEEN, flush=True)
         _dial(msgspec.json.decode(sys.argv[1], type=_Offer), timed=is_last)
     else:
-        _listen()
+        _listen(int(sys.argv[1]))
