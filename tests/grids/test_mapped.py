@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import pickle
+import tracemalloc
 from copy import copy, deepcopy
 from unittest.mock import Mock
 
@@ -36,6 +37,17 @@ def test_it_is_read_once_and_is_the_same_grid(path):  # noqa: F811
     for grid in [*grids, pickle.loads(pickle.dumps(grids[0]))]:
         for index in ([5, 9000, 12_799], [], None):
             assert content(grid, index) == content(Grid._read(path, {}), index)
+
+
+def test_the_rank_that_reads_it_does_not_hold_it_twice(tmp_path):
+    shapes.save(shapes.rotated(500), tmp_path / "large.nc")
+    tracemalloc.start()
+    try:
+        grid = Grid.from_file(tmp_path / "large.nc")
+        held, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert grid.lon.nbytes < held and peak < 1.75 * held
 
 
 def test_of_ranks_that_start_together_one_reads(path):  # noqa: F811

@@ -19,8 +19,14 @@ MOST_DEGREES = 1080
 """From the first edge of longitude to the last."""
 
 
+class HandedOver(np.ndarray):  # type: ignore[type-arg]
+    """A view of an array that its maker will not change, so that a grid may keep it as it is."""
+
+
 def numbers(values: ArrayLike, name: str) -> Floats:
-    """A float64 copy, with NaN for masked entries."""
+    """A float64 copy, with NaN for masked entries. What is `HandedOver` need not be copied."""
+    if isinstance(values, HandedOver):
+        return np.require(values, np.float64, ["C_CONTIGUOUS", "WRITEABLE", "ENSUREARRAY"])
     try:
         if hasattr(values, "filled"):
             values = np.ma.filled(np.ma.asarray(values, np.float64), np.nan)

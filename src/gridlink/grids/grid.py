@@ -188,7 +188,7 @@ class Grid:
             angle=once.angle,
             held=held,
         )
-        known = grid.cells()
+        known = once
         polygons.check(known.lon, known.lat, known.mask, known.index, whole)
         if known.lon_centres is not None:
             grid.refusal = refusal_of_centres(known)

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridlink.errors import ConfigError
 from gridlink.grids import _geometry, search
@@ -92,11 +93,11 @@ def tidy(lon: Floats, lat: Floats) -> None:
             np.copyto(values[:, corner], values[:, corner - 1], where=padding[:, corner])
 
 
-def faults(lon: Floats, lat: Floats) -> Ints:
+def faults(lon: Floats, lat: Floats) -> NDArray[np.uint8]:
     """For each cell, 0 if it has a meaning as a polygon."""
     found = np.empty(len(lon), np.uint8)
     in_batches(lambda at: _geometry.faults(lon[at], lat[at], lon.shape[1], found[at]), len(lon))
-    return found.astype(np.int64)
+    return found
 
 
 def check(lon: Floats, lat: Floats, mask: Bools, index: Ints, shape: tuple[int, ...]) -> None:

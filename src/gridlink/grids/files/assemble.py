@@ -1,5 +1,6 @@
 """From what a reader found to a Grid."""
 
+from collections.abc import Iterable
 from typing import Any, Protocol, TypeVar
 
 import numpy as np
@@ -8,6 +9,7 @@ from gridlink.config.spec import EARTH_RADIUS
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Bools, Floats, Ints
 from gridlink.grids.cells import Cells
+from gridlink.grids.edges import HandedOver
 from gridlink.grids.files.netcdf import File
 from gridlink.grids.files.options import Options
 from gridlink.grids.files.outline import LonLat, Outline
@@ -47,8 +49,9 @@ def assemble(
         raise file.error("every cell is masked. Check the mask options, or give mask = false.")
     extras: dict[str, Any] = {"angle": None if angle is None else angle.ravel()}
     if outline.corners is not None:
-        lon, lat = (c.reshape(*outline.shape, -1) for c in _corners(file, outline, mask))
-        make, extras["centres"] = cls.polygons, _centres(outline.centres, mask)
+        corners, centres = _corners(file, outline, mask), _centres(outline.centres, mask)
+        lon, lat = _handed_over(each.reshape(*outline.shape, -1) for each in corners)
+        make, extras["centres"] = cls.polygons, centres and _handed_over(centres)
         extras["parallels"] = outline.parallels
     else:
         assert outline.edges is not None and outline.centres is not None
@@ -78,6 +81,11 @@ def assemble(
     if radius > 1 and grid.cells(np.flatnonzero(mask)[:1]).model_area is not None:
         grid.radius = radius  # A mesh on the unit sphere is scaled by its model.
     return grid if unit == 1 else with_area(None if unit is None else area * unit)
+
+
+def _handed_over(arrays: Iterable[Floats]) -> tuple[Floats, ...]:
+    """They are finite and on the sphere, so the grid finds nothing to mend in them."""
+    return tuple(each.view(HandedOver) for each in arrays)
 
 
 def _true_unit(grid: HasCells, area: Floats, cells: Ints) -> float | None:
