@@ -13,6 +13,8 @@ from gridlink.grids import boxes, cover, edges, points, polygons
 from gridlink.grids.arrays import Bools, Floats, Ints, unit
 from gridlink.grids.batches import for_each, in_batches
 
+_MANY = 1 << 14
+"""Cells that are worth a thread for each array."""
 _PER_CELL = ("index", "mask", "model_area", "angle")
 _PER_POLYGON = ("lon", "lat", "lon_centres", "lat_centres")
 
@@ -73,11 +75,18 @@ class Cells(Struct, frozen=True, eq=False, kw_only=True, dict=True):
 
     def take(self, chosen: NDArray[Any] | slice) -> "Cells":
         """The cells at these places (not global indices): booleans, a slice or ascending places."""
-        part = structs.replace(self, **{k: v[chosen] for k, v in self._per_cell().items()})
+        arrays = self._per_cell()
         if "measures" in vars(self):
-            vars(part)["measures"] = polygons.Measures(
-                np.ascontiguousarray(self.measures.table[chosen])
-            )
+            arrays["measures"] = self.measures.table
+        if isinstance(chosen, np.ndarray) and chosen.dtype == bool:  # Rows are slow to mask.
+            assert chosen.shape == self.index.shape
+            taken = _taken(arrays, np.flatnonzero(chosen))
+        else:
+            taken = {name: values[chosen] for name, values in arrays.items()}
+        table = taken.pop("measures", None)
+        part = structs.replace(self, **taken)
+        if table is not None:
+            vars(part)["measures"] = polygons.Measures(np.ascontiguousarray(table))
         return part
 
     def unmasked(self) -> "Cells":
@@ -269,7 +278,8 @@ def _joined(parts: Sequence[Cells]) -> dict[str, NDArray[Any]]:
 
 
 def _taken(arrays: dict[str, NDArray[Any]], places: Ints) -> dict[str, NDArray[Any]]:
-    taken = for_each(lambda values: values.take(places, axis=0), arrays.values())
+    each = for_each if len(places) > _MANY else map
+    taken = each(lambda values: values.take(places, axis=0), arrays.values())
     return dict(zip(arrays, taken, strict=True))
 
 

@@ -1,6 +1,6 @@
 """Finding what lies near what. It is done in three dimensions, where there is no pole or seam."""
 
-from functools import reduce
+from functools import partial, reduce
 
 import numpy as np
 
@@ -27,17 +27,23 @@ class BoxTree:
         self._order = np.argsort(_morton(boxes[:, 0] + boxes[:, 1]))
         leaves = 1 << max(len(boxes) - 1, 0).bit_length()
         nodes = self._nodes = np.empty((2 * leaves, 2, 3))
-        nodes[leaves : leaves + len(boxes)] = boxes[self._order]
+        used = nodes[leaves : leaves + len(boxes)]
+        in_batches(lambda at: np.copyto(used[at], boxes.take(self._order[at], axis=0)), len(boxes))
         nodes[leaves + len(boxes) :] = [[np.inf], [-np.inf]]
         while leaves := leaves // 2:
-            left, right = (nodes[2 * leaves + side : 4 * leaves : 2] for side in (0, 1))
-            nodes[leaves : 2 * leaves, 0] = np.minimum(left[:, 0], right[:, 0])
-            nodes[leaves : 2 * leaves, 1] = np.maximum(left[:, 1], right[:, 1])
+            parents, children = nodes[leaves : 2 * leaves], nodes[2 * leaves : 4 * leaves]
+            in_batches(partial(_enclose_pairs, parents, children.reshape(-1, 2, 2, 3)), leaves)
 
     def meeting(self, boxes: Floats) -> tuple[Ints, Ints]:
         """Every pair of one of these boxes and one of the tree's that meet, by their places."""
         pairs = np.frombuffer(_search.descend(self._nodes, boxes), np.int64).reshape(-1, 2)
         return pairs[:, 0].copy(), self._order[pairs[:, 1]]
+
+
+def _enclose_pairs(parents: Floats, pairs: Floats, batch: slice) -> None:
+    left, right = pairs[batch, 0], pairs[batch, 1]
+    np.minimum(left[:, 0], right[:, 0], out=parents[batch, 0])
+    np.maximum(left[:, 1], right[:, 1], out=parents[batch, 1])
 
 
 def _morton(points: Floats) -> Ints:

@@ -168,7 +168,7 @@ class CellIndex:
         self._lookups: dict[int, cover.Lookup] = {}
 
     def answer(self, query: Query) -> SourceCells:
-        kept = np.flatnonzero(self._wanted(query))
+        kept = self._wanted(query)
         cells = self._cells.take(kept)
         if cells.rectilinear and not query.edges:
             lon, lat = cells.lon[:1], cells.lat[:1]

@@ -7,6 +7,7 @@ import numpy as np
 from gridlink.config.coupling import Coupling
 from gridlink.errors import ConfigError
 from gridlink.grids.arrays import Ints, starts_of
+from gridlink.grids.batches import in_batches
 from gridlink.plan.cell_query import SourceCells, merge_owned
 
 
@@ -51,4 +52,8 @@ class Sources:
 
     def number(self, index: Ints) -> Ints:
         """The numbers of the cells with these global indices."""
-        return self._number[np.searchsorted(self.cells.index, index)]
+
+        def numbers(batch: slice) -> Ints:
+            return self._number[np.searchsorted(self.cells.index, index[batch])]
+
+        return np.concatenate(in_batches(numbers, len(index)))

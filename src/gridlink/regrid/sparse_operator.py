@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
-from gridlink.grids.arrays import Bools, Floats, spread, starts_of
+from gridlink.grids.arrays import Bools, Floats, Ints, starts_of
 from gridlink.regrid import _apply
 from gridlink.regrid.float_mode import in_standard_mode
 
@@ -87,16 +87,20 @@ class SparseOperator(Struct, frozen=True, eq=False):
 
     def entries(self, rows: NDArray[Any]) -> NDArray[Any]:
         """The entries of these rows, in order."""
-        first = self.starts[rows]
-        row, step = spread(self.starts[rows + 1] - first)
-        return np.asarray(first[row] + step)
+        return self._starts_and_entries(rows)[1]
 
     def take(self, rows: NDArray[Any]) -> "SparseOperator":
-        entries = self.entries(rows)
-        starts = starts_of(self.starts[rows + 1] - self.starts[rows]).astype(np.int32)
+        starts, entries = self._starts_and_entries(rows)
         return SparseOperator(
-            starts, self.sources[entries], self.weights[entries], self.moved[rows]
+            starts.astype(np.int32), self.sources[entries], self.weights[entries], self.moved[rows]
         )
+
+    def _starts_and_entries(self, rows: NDArray[Any]) -> tuple[Ints, Ints]:
+        first = self.starts[rows]
+        starts = starts_of(counts := self.starts[rows + 1] - first)
+        entries = (first - starts[:-1]).repeat(counts)
+        entries += np.arange(len(entries))
+        return starts, entries
 
     def reading(self, sources: NDArray[Any]) -> "SparseOperator":
         return SparseOperator(self.starts, sources.astype(np.int32), self.weights, self.moved)
