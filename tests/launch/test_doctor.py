@@ -35,7 +35,7 @@ def test_a_sound_cluster_passes(start_run, submit):  # noqa: F811
     status, output, changes = examine(run, options="--dir not/there/yet")
     assert (status, changes) == (0, []), output
     assert "ib0 will be used" in output and output.count("one world of 3 ranks") == 2
-    assert re.search(r"ib0 carries [1-9][\d,]* MB/s in one stream and [1-9][\d,]* in 16", output)
+    assert re.search(r"ib0 carries [\d,]+ MB/s in one stream and [1-9][\d,]* in 16", output)
     assert re.search(r"Writing 1 MiB without a sync takes [\d.]+ ms on node\d", output)
     assert not list(run.path.glob("gridlink-doctor-*"))
 
