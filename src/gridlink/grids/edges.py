@@ -19,7 +19,7 @@ MOST_DEGREES = 1080
 """From the first edge of longitude to the last."""
 
 
-class HandedOver(np.ndarray):  # type: ignore[type-arg]
+class HandedOver(np.ndarray):
     """A view of an array that its maker will not change, so that a grid may keep it as it is."""
 
 
