@@ -80,6 +80,14 @@ class World:
         return True
 
     def run(self, title: str, is_done: Callable[[], bool]) -> None:
+        usual = gc.get_threshold()
+        gc.set_threshold(20_000)  # As in a broker.
+        try:
+            self._run(title, is_done)
+        finally:
+            gc.set_threshold(*usual)
+
+    def _run(self, title: str, is_done: Callable[[], bool]) -> None:
         began, longest, self.totals = self._now, 0.0, Counter()
         while not is_done():
             if self._now - began - self.totals["busy"] > _LONGEST_REST:
@@ -344,7 +352,6 @@ def main() -> None:
     if options.machines < 2 or options.machines % 2:
         parser.error("--machines must be even, since each of two models takes half")
     random.seed(0)
-    gc.set_threshold(20_000)  # As in a broker.
     world, brokers = job(options, keys, "first")
     next_job, rested = dict(keys), world.now() + 15
     world.run("15 s of rest", lambda: world.now() > rested)

@@ -4,15 +4,17 @@ Work is counted in calls of Python, on a clock that no work advances.
 """
 
 import cProfile
+import gc
 import pstats
 import random
 from argparse import Namespace
 from collections import Counter
 
 from benchmarks import scale_coordinator
+from gridlink.cluster import walks
 from gridlink.cluster.diagnosis import status
 from gridlink.cluster.policy import table
-from gridlink.util import sign_of_life
+from gridlink.wire import messages as m
 
 
 def started(machines, ranks):
@@ -50,14 +52,73 @@ def test_it_does_not_answer_them_all_in_one_turn(monkeypatch):
     assert turns.total() >= 300 and max(turns.values()) <= 64
 
 
-def test_a_survey_of_many_ranks_gives_signs_of_life_as_it_goes(monkeypatch):
-    (world, brokers), unsigned, describe = started(8, ranks=1500), [0], status._rank
+def count_by_turn(monkeypatch, owner, name):
+    """The calls of this function in each turn that makes any."""
+    turn, counts, call, later = [0], Counter(), getattr(owner, name), scale_coordinator.World.later
 
     def counted(*arguments):
-        unsigned[-1] += 1
-        return describe(*arguments)
+        counts[turn[0]] += 1
+        return call(*arguments)
 
-    monkeypatch.setattr(status, "_rank", counted)
-    monkeypatch.setattr(sign_of_life.this_thread, "give", lambda: unsigned.append(0))
-    end(world, brokers)
-    assert sum(unsigned) >= 12_000 and max(unsigned) <= sign_of_life.EVERY
+    def numbered(world, delay, action, charged=True):
+        later(world, delay, lambda: (turn.__setitem__(0, turn[0] + 1), action()), charged)
+
+    monkeypatch.setattr(owner, name, counted)
+    monkeypatch.setattr(scale_coordinator.World, "later", numbered)
+    return counts
+
+
+def ask_status(world, brokers, monkeypatch):
+    replies, receive = [], brokers[0].receive
+
+    def keep(messages):
+        replies.extend(each for each, _ in messages if isinstance(each, m.GetStatusReply))
+        receive(messages)
+
+    monkeypatch.setattr(brokers[0], "receive", keep)
+    brokers[0].tell(m.GetStatus(1))
+    return replies
+
+
+def test_a_survey_takes_many_short_turns_and_lists_every_rank(monkeypatch):
+    world, brokers = started(8, ranks=1500)
+    monkeypatch.setattr(walks, "ITEMS_A_TURN", 1000)
+    described = count_by_turn(monkeypatch, status, "_rank")
+    replies = ask_status(world, brokers, monkeypatch)
+    world.run("status", lambda: replies)
+    assert described.total() == 12_000 and max(described.values()) <= 1000
+    found = [(each.component, each.rank, each.state) for each in replies[0].status.ranks]
+    assert found == [(name, rank, "running") for name in ("ocean", "air") for rank in range(6000)]
+    assert gc.isenabled()
+
+
+def test_a_status_shows_no_change_that_comes_while_it_is_made(monkeypatch):
+    world, brokers = started(8, ranks=100)
+    monkeypatch.setattr(walks, "ITEMS_A_TURN", 10)
+    described = count_by_turn(monkeypatch, status, "_rank")
+    replies = ask_status(world, brokers, monkeypatch)
+    world.run("its beginning", described.total)
+    brokers[0].tell(m.Restart(0, "ocean", 0, brokers[0].name, brokers[0].name))
+    world.run("status", lambda: replies)
+    assert not any(each.replaced for each in replies.pop().status.ranks)
+    brokers[0].tell(m.GetStatus(2))
+    world.run("the next status", lambda: replies)
+    assert any(each.replaced for each in replies[0].status.ranks)
+
+
+def test_a_survey_is_made_again_if_the_run_is_rewound_meanwhile(monkeypatch):
+    world, brokers = started(8, ranks=100)
+    monkeypatch.setattr(walks, "ITEMS_A_TURN", 10)
+    described = count_by_turn(monkeypatch, status, "_rank")
+    replies = ask_status(world, brokers, monkeypatch)
+    world.run("its beginning", described.total)
+    brokers[0].tell(m.Rewind(0, cut=0, history=0))
+    world.run("status", lambda: replies)
+    assert replies[0].status.rewinds == (0,)
+
+
+def test_a_large_start_is_answered_in_many_short_turns(monkeypatch):
+    monkeypatch.setattr(walks, "ITEMS_A_TURN", 100)
+    sent = count_by_turn(monkeypatch, scale_coordinator.Broker, "send")
+    started(8, ranks=1500)
+    assert sent.total() > 12_000 and max(sent.values()) <= 100

@@ -76,7 +76,7 @@ def test_holders_hear_of_their_shard_though_its_empty_placement_waits_to_be_told
         committed, view = broadcaster._records.committed, broadcaster._view
         if any(key.partition("/")[2] in view.placements for key in batch if "placement/" in key):
             batch = batch | {"run": committed.get("run", msgspec.msgpack.encode(view.run))}
-        publish(broadcaster, batch)
+        return publish(broadcaster, batch)
 
     def script(world):
         for name in world.names:

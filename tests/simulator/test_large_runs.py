@@ -8,10 +8,11 @@ import pytest
 from gridlink import errors
 from gridlink.broker.planning.scatter_gather import ScatterGather
 from gridlink.client import admin
-from gridlink.cluster import election, membership
+from gridlink.cluster import election, membership, walks
 from gridlink.plan.tiling import tiles
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
+from tests.simulator import launching, leaving, variety
 from tests.simulator.clock import sleep
 from tests.simulator.nemesis import simulate
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, holding, play
@@ -155,3 +156,11 @@ def test_shards_wait_for_their_own_brokers_while_brokers_keep_returning():
         assert world.placements()[HOME].near.name == HOME
 
     World(daily(lost=60.0), seed=0).play(script)
+
+
+@pytest.mark.parametrize("kind", [variety, launching, leaving], ids=lambda kind: kind.__name__)
+def test_faults_amid_the_coordinators_long_walks_break_no_promise(kind, monkeypatch):
+    monkeypatch.setattr(walks, "ITEMS_A_TURN", 5)
+    monkeypatch.setattr(walks, "PAUSE", 0.005)
+    for seed in range(6):
+        kind.simulate(seed)

@@ -10,6 +10,7 @@ News that no model waits for is collected for a while. A broker only ever gets a
 version, and with it all that has been committed of the run and its components.
 """
 
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -19,9 +20,9 @@ from msgspec.structs import replace
 from gridlink.cluster import membership
 from gridlink.cluster.membership import Broker, Membership
 from gridlink.cluster.metadata import PUBLIC, ClusterMetadata, pack, public
+from gridlink.cluster.walks import Walk
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.plan.neighbours import Neighbours
-from gridlink.util import sign_of_life
 from gridlink.wire import messages as m
 from gridlink.wire.body import Body
 from gridlink.wire.env import Env, Timer
@@ -33,8 +34,8 @@ _PROMPT_ROUNDS = 3
 """Moves are announced with no rest, until that has cost so many messages for each broker."""
 MUCH = 0.25
 """A broker that follows more than this share of the shards gets all records."""
-_SIGN_EVERY = 256
-"""Brokers. Working out their neighbours takes about a twentieth of a second."""
+_ITEMS_A_MESSAGE, _ITEMS_A_NEIGHBOURHOOD = 5, 30
+"""Of a walk."""
 
 
 @dataclass(eq=False)
@@ -72,7 +73,7 @@ class Broadcaster:
         self._everything: Body | None = None
         self._common: Body | None = None
         self._rested_at, self._revision = env.now(), 0
-        self._timer = Timer(env, self._tell_all)
+        self._timer = Timer(env, self._tell_all_now)
         for placement in self._view.placements.values():
             self._note_holders(placement)
         self._note_sealed()
@@ -103,7 +104,8 @@ class Broadcaster:
             if subscriber.due or subscriber.asked.keys() - subscriber.served:
                 self._tell(subscriber)
 
-    def publish(self, batch: dict[str, bytes]) -> None:
+    def publish(self, batch: dict[str, bytes]) -> Walk[None]:
+        """No other batch may come until it ends. A broker may be told twice meanwhile."""
         if not (batch := public(batch, (*PUBLIC, ENDED))):
             return
         view, rest = self._view, self._rest()
@@ -146,9 +148,9 @@ class Broadcaster:
             for subscriber in self._subscribers.values():
                 subscriber.served.clear()
         if self._note_sealed():
-            return self._tell_all(even_without_news=True)
+            return (yield from self._tell_all(even_without_news=True))
         if urgent:
-            return self._tell_all()
+            return (yield from self._tell_all())
         for subscriber in concerned:
             self._tell(subscriber)
         self._timer.set(rest)
@@ -204,19 +206,22 @@ class Broadcaster:
         count = len(self._brokers.by_name)
         return count * REST_A_BROKER if count > membership.FEW else 0.0
 
-    def _tell_all(self, even_without_news: bool = False) -> None:
+    def _tell_all_now(self) -> None:
+        deque(self._tell_all(), 0)
+
+    def _tell_all(self, even_without_news: bool = False) -> Walk[None]:
         for_all, pending = self._for_all, self._for_all | self._pending
         bodies = pack(for_all) if for_all else None, pack(pending) if pending else None
         told = 0
-        for subscriber in map(self._subscriber, self._brokers.by_name):
+        for subscriber in map(self._subscriber, list(self._brokers.by_name)):
             if subscriber.everything:
                 subscriber.due = {key: None for key in subscriber.due if key not in pending}
             body = bodies[subscriber.everything]
             if body or subscriber.due or (even_without_news and not subscriber.everything):
+                served = len(subscriber.served)
                 self._tell(subscriber, body)
                 told += 1
-                if not told % _SIGN_EVERY:
-                    sign_of_life.this_thread.give()
+                yield _ITEMS_A_MESSAGE + _ITEMS_A_NEIGHBOURHOOD * (len(subscriber.served) - served)
         self._for_all, self._pending = {}, {}
         self._rested_at = max(self._rested_at, self._env.now()) + told * REST_A_BROKER
 

@@ -16,6 +16,7 @@ A new coordinator is sent the last reports again.
 """
 
 from collections.abc import Callable, Iterable
+from copy import copy
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -68,6 +69,11 @@ class Edge:
         self.launch, self._count = launch, ranks
         self._shards: dict[str, _ShardSummary] = {}
 
+    def snapshot(self) -> "Edge":
+        other = copy(self)
+        other._shards = dict(self._shards)
+        return other
+
     def hear(self, shard: str, epoch: int, ranks: Iterable[m.RankVouching]) -> None:
         """Take in what is known of a shard's ranks, unless a later holder has reported."""
         if shard in self._shards and self._shards[shard].epoch > epoch:
@@ -109,6 +115,11 @@ class Edges:
         self._view, self._records, self._publish = view, records, publish
         self._launches: dict[str, Launch] = records.load("launch/", Launch)
         self._edges: dict[str, Edge] = {}
+
+    def snapshot(self, view: ClusterMetadata) -> "Edges":
+        other = copy(self)
+        other._view, other._edges = view, {n: each.snapshot() for n, each in self._edges.items()}
+        return other
 
     def of(self, component: str) -> Edge:
         launch = self._view.components[component].launch

@@ -5,13 +5,14 @@ since a restart might lose the frame in its hands, unless its component has a li
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from math import inf
 
 from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.policy.facts import Hang
 from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.cluster.walks import Walk
 from gridlink.wire.job import TaskRecord
 from gridlink.wire.report import SUSPENDED
 
@@ -39,24 +40,26 @@ class Hangs:
         findings: Findings,
         task_of: Callable[[Rank], TaskRecord | None],
         now: float,
-    ) -> None:
+    ) -> Walk[None]:
         """Note the hangs, and put off the error of those who wait for a rank that will restart.
 
         A debugger on any rank stops its whole component's clock, since MPI peers wait for it.
         """
-        run, self.found, self._minded_at = self._view.spec, {}, now
+        run, found, self._minded_at = self._view.spec, {}, now
         debugged = {each.component for each in findings.ranks.values() if each.reason == SUSPENDED}
         limits = {
             name: inf if name in debugged else spec.stalled or run.stalled
             for name, spec in run.components.items()
         }
-        suspects, held_up = self._suspects(roots, findings), _held_up(roots, findings, limits)
+        suspects = yield from self._suspects(roots, findings)
+        held_up = yield from _held_up(roots, findings, limits)
         self._stood_since = {
             key: each
             for key, each in self._stood_since.items()
             if key[0] not in debugged and (key in suspects or not run.components[key[0]].stalled)
         }
         for key, own_roots in suspects.items():
+            yield 1
             if not ((task := task_of(key)) and task.state in ("pending", "started")):
                 continue
             spec, report = run.components[key[0]], findings.ranks.get(key)
@@ -74,13 +77,17 @@ class Hangs:
             left = (own if live else max(own, run.stalled)) - idle  # A start outlasts a step.
             if left <= 0 and spec.can_restart:
                 what = "has made no call" if live else "has not joined"
-                self.found[key], left = Hang(task.start, f"{what} for {idle:.0f} s"), _SOON
+                found[key], left = Hang(task.start, f"{what} for {idle:.0f} s"), _SOON
             for root in own_roots:
                 root.left = left
+        self.found = found
 
-    def _suspects(self, roots: Iterable[Root], findings: Findings) -> dict[Rank, list[Root]]:
+    def _suspects(self, roots: Iterable[Root], findings: Findings) -> Walk[dict[Rank, list[Root]]]:
         """Each with the waits that would end in `PeerStalled` on its account."""
-        found: dict[Rank, list[Root]] = {key: [] for key in self._with_own_limit(findings)}
+        found: dict[Rank, list[Root]] = {}
+        for key in self._with_own_limit(findings):
+            found[key] = []
+            yield 1
         for root in roots:
             key, spec = (root.component, root.rank), self._view.spec.components.get(root.component)
             stalls = root.failure is not None and root.failure.kind == "PeerStalled"
@@ -88,27 +95,31 @@ class Hangs:
                 found.setdefault(key, []).append(root)
             elif root.kind == "behind" and spec and spec.stalled:
                 found.setdefault(key, [])
+            yield 1
         return found
 
-    def _with_own_limit(self, findings: Findings) -> list[Rank]:
+    def _with_own_limit(self, findings: Findings) -> Iterator[Rank]:
         """Those at work. While one rank is in a call, its peers may be waiting for it in MPI."""
         view, reports = self._view, findings.ranks.values()
-        waiting = {each.component for each in reports if each.waits}
-        names = {name for name, spec in view.spec.components.items() if spec.stalled} - waiting
-        return [
+        if not (names := {name for name, spec in view.spec.components.items() if spec.stalled}):
+            return iter(())
+        names -= {each.component for each in reports if each.wait or each.polls}
+        return (
             (each.component, each.rank)
             for each in reports
             if each.component in names and each.joined and each.away == 0 and not each.closed
             for record in [view.components[each.component]]
             if not (record.detached or each.rank in {*record.detached_ranks, *record.detaching})
-        ]
+        )
 
     def _lacks_brokers(self, key: Rank, findings: Findings) -> bool:
         shard = self._registry.ranks(key[0]).shards[key[1]]
         return shard in findings.stalled or shard in findings.unserved
 
 
-def _held_up(roots: Iterable[Root], findings: Findings, limits: Mapping[str, float]) -> set[str]:
+def _held_up(
+    roots: Iterable[Root], findings: Findings, limits: Mapping[str, float]
+) -> Walk[set[str]]:
     """The components whose idle ranks may be in MPI, behind a peer that has long been in a call.
 
     If such waits lead back to a component, only one with a longer limit excuses it.
@@ -124,6 +135,7 @@ def _held_up(roots: Iterable[Root], findings: Findings, limits: Mapping[str, flo
                 wait = None if poll else findings.ranks[key].wait
                 if wait and min(wait.seconds, idle) >= limits[key[0]] / 2:
                     long_awaited[key[0]].add(root.component)
+            yield 1
     return {
         name
         for name, firsts in long_awaited.items()

@@ -24,6 +24,7 @@ from gridlink.cluster.policy.facts import Facts, Rank, Survey
 from gridlink.cluster.policy.turn import Act, GiveUp, Replace
 from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.resuming import resumed
+from gridlink.cluster.walks import Walk
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
 from gridlink.wire.job import (
@@ -160,12 +161,15 @@ class JobSupervision:
             is_due |= self._now >= self._surveyed_at + self._collector.stragglers.window / 2
         return restarts or has_trouble or is_due
 
-    def _mind_roots(self, roots: list[Root], findings: Findings) -> None:
+    def _mind_roots(self, roots: list[Root], findings: Findings) -> Walk[None]:
         """Without a launcher, nobody would restart a rank, so its partners get their error."""
         since = self._now - max(self._view.spec.lost, LEAST_PATIENCE)
-        heard = (each.record for each in self._launchers.values() if each.heard_at > since)
-        tasks = _by_key(record for record in heard if record.fence == self._view.run.fence)
-        self._hangs.mind(roots, findings, partial(_task_of, tasks), self._now)
+        tasks: dict[TaskKey, TaskRecord] = {}
+        for each in list(self._launchers.values()):
+            if each.heard_at > since and each.record.fence == self._view.run.fence:
+                tasks |= _by_key([each.record])
+                yield len(each.record.tasks)
+        yield from self._hangs.mind(roots, findings, partial(_task_of, tasks), self._now)
         self._surveyed_at = self._now
 
     def _take_turn(self, request: m.Supervise, send: Send, survey: Survey | None) -> None:

@@ -1,15 +1,17 @@
 """The coordinator's writes to the store: batched, and acted on only once they are committed."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import msgspec
 
 from gridlink.cluster.store.interface import IN_DOUBT, MAX_WRITES, REPLACING, Store
 from gridlink.cluster.store.interface import LEADER as LEADER
+from gridlink.cluster.walks import Walk, Walker
 from gridlink.wire.env import Env, Timer, gathering_time
 
 _RETRY = 0.1
+_ITEMS_AN_ACTION = 4
 
 
 class WriteBatcher:
@@ -26,7 +28,8 @@ class WriteBatcher:
         self.committed = {REPLACING: values[REPLACING]} if values.get(REPLACING) else values
         self.doubted = values if values.get(REPLACING) == IN_DOUBT else {}
         """Records that count only once they have been merged with the brokers' copies."""
-        self.publish: Callable[[dict[str, bytes]], None] = lambda _: None
+        self.publish: Callable[[dict[str, bytes]], Iterable[int]] = lambda _: ()
+        """A walk."""
         self.pace = 0.0
         """How long writes are collected, since each batch costs a message to every broker."""
         self._dirty: dict[str, Any] = {}
@@ -35,6 +38,8 @@ class WriteBatcher:
         self.busy_since: float | None = None
         """When the batch that is being committed left."""
         self._took = 0.0
+        self._walker, self._is_acting = Walker(env), False
+        """No batch leaves until the last one has been acted on, so no answer is overtaken."""
         self._alarm, self._gathering = Timer(env, self._commit), Timer(env, self._commit)
 
     def load(self, prefix: str, kind: type[Any]) -> dict[str, Any]:
@@ -70,7 +75,7 @@ class WriteBatcher:
             self._dirty |= records
             self.after(mark_complete)
 
-        self.publish = lambda _: None
+        self.publish = lambda _: ()
         self.write(REPLACING, b"begun")
         self.after(write_all)
 
@@ -78,9 +83,10 @@ class WriteBatcher:
         self._deposed = None
         self._alarm.cancel()
         self._gathering.cancel()
+        self._walker.end()
 
     def _commit(self) -> None:
-        is_early = self.busy_since is not None or self._gathering.pending
+        is_early = self.busy_since is not None or self._gathering.pending or self._is_acting
         if is_early or not (self._dirty or self._after or self._urgent):
             return
         # A batch may take several swaps. The keys that depend on each other go in the first.
@@ -112,11 +118,21 @@ class WriteBatcher:
             self._alarm.set(0 if self._urgent else self.pace)
             for action in urgent:
                 action()
-            self.publish(batch)
-            for action in after:
-                action()
+            self._walker.add(self._act(batch, after))
 
         attempt()
+
+    def _act(self, batch: dict[str, bytes], actions: list[Callable[[], None]]) -> Walk[None]:
+        """At a large run's start, one batch may answer a hundred thousand ranks."""
+        self._is_acting = True
+        try:
+            yield from self.publish(batch)
+            for action in actions:
+                action()
+                yield _ITEMS_AN_ACTION
+        finally:
+            self._is_acting = False
+        self._alarm.set(self.pace)
 
 
 def _encoded(record: Any) -> bytes:

@@ -29,7 +29,7 @@ def task_name(key: TaskKey) -> str:
     return key[0] if key[1] is None else f"{key[0]} rank {key[1]}"
 
 
-class TaskRecord(Struct, array_like=True):
+class TaskRecord(Struct, array_like=True, gc=False):
     component: str
     rank: int | None
     machines: list[str]

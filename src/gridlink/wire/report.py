@@ -33,7 +33,7 @@ class Failure(Struct, frozen=True, array_like=True):
 _KINDS = {kind.__name__: kind for kind in errors.GridlinkError.__subclasses__()}
 
 
-class Wait(Struct, array_like=True):
+class Wait(Struct, array_like=True, gc=False):
     ticket: int
     call: Literal["put", "get"]
     name: str
@@ -54,7 +54,7 @@ class Wait(Struct, array_like=True):
     """Both as in its `Get`."""
 
 
-class RankReport(Struct, array_like=True):
+class RankReport(Struct, array_like=True, gc=False):
     component: str
     rank: int
     life: int

@@ -54,7 +54,7 @@ class BrokerStatus(Struct, kw_only=True):
     """Its machine runs a `--share` of the ranks, whose processes have not all exited well."""
 
 
-class RankStatus(Struct, kw_only=True):
+class RankStatus(Struct, kw_only=True, gc=False):
     component: str
     rank: int
     state: RankState = "absent"

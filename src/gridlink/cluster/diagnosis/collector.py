@@ -1,20 +1,34 @@
-"""Asks all brokers about their ranks, when a wait has grown long or someone wants the status."""
+"""Asks all brokers about their ranks, when a wait has grown long or someone wants the status.
 
-from collections import Counter
+A large run's answers take many turns to work through. They are all judged by a snapshot of the
+records, which is taken when the last answer has come. What follows from them is done in one turn,
+unless the run has begun again meanwhile.
+"""
+
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
-from operator import attrgetter
+from math import inf
 
 from gridlink.cluster import membership
 from gridlink.cluster.diagnosis.headway import HeadwayLog
 from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root, Waiter
-from gridlink.cluster.diagnosis.status import overview
+from gridlink.cluster.diagnosis.status import add_ranks, outline, whole_holders
 from gridlink.cluster.diagnosis.stragglers import Stragglers
 from gridlink.cluster.diagnosis.wait_graph import GRAVITY, Memory, WaitForGraph
 from gridlink.cluster.membership import TICK, Broker, Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
-from gridlink.util.sign_of_life import long_walk, with_signs
+from gridlink.cluster.walks import (
+    Walk,
+    Walker,
+    emptied,
+    listed,
+    ordered,
+    portions,
+    without_collection,
+)
 from gridlink.wire import messages as m
+from gridlink.wire.env import Env
 from gridlink.wire.records import Placement
 from gridlink.wire.report import Pace, RankReport, merge_wait_edges, restore_repeated_shards
 from gridlink.wire.status import Cause, Status, Timing
@@ -40,6 +54,7 @@ _PATIENT = 60.0
 class WaitCollector:
     def __init__(
         self,
+        env: Env,
         view: ClusterMetadata,
         brokers: Membership,
         registry: RankRegistry,
@@ -51,8 +66,9 @@ class WaitCollector:
         self._name, self._reasons = name, reasons
         self.headway = HeadwayLog(brokers)
         self.stragglers = Stragglers(view)
-        self.mind_roots: Callable[[list[Root], Findings], None] = lambda *_: None
-        """It sees each whole survey first, and may put off the errors of those who wait."""
+        self.mind_roots: Callable[[list[Root], Findings], Iterable[int]] = lambda *_: ()
+        """A walk through each whole survey. It may put off the errors of those who wait."""
+        self._walker, self._is_working = Walker(env), False
         self._round = 0
         self._asked: set[Broker] | None = None
         self._answers: dict[Broker, m.WaitReport] = {}
@@ -65,13 +81,16 @@ class WaitCollector:
         self._unserved_since: dict[tuple[str, int], int] = {}
         """By shard, and the last epoch in which it served."""
 
+    def end(self) -> None:
+        self._walker.end()
+
     def stir(self) -> None:
         """A broker's ranks have begun to wait, or have stopped."""
         self._still_rest = 0.0
 
     def inquire(self, answer: Callable[[Status], None]) -> None:
         self._next_inquirers.append(answer)
-        if self._asked is None:
+        if self._asked is None and not self._is_working:
             self._begin()
 
     def tick(self) -> None:
@@ -81,7 +100,7 @@ class WaitCollector:
         if self._asked is not None:
             if brokers.ticks - self._began > _ANSWER_TICKS or not self._awaited():
                 self._conclude()
-        elif (brokers.ticks - self._ended) * TICK >= self._rest():
+        elif not self._is_working and (brokers.ticks - self._ended) * TICK >= self._rest():
             if self._next_inquirers:
                 self._begin()
             elif brokers.ticks % max(1, len(brokers.known) // 100) == 0:
@@ -133,9 +152,12 @@ class WaitCollector:
         size = hundreds if hundreds > 1 else min(1, self._view.spec.ranks / _FEW_RANKS / 4)
         return max(_REST, min(_CALM_REST * size, self._view.spec.lost / 3), self._still_rest)
 
-    def _rest_if_still(self, roots: list[Root], findings: Findings) -> float:
+    def _rest_if_still(self, roots: list[Root], findings: Findings) -> Walk[float]:
         """Models may compute for hours. No rest outlasts the time at which an error is due."""
-        ages = [wait.seconds for r in findings.ranks.values() for wait in r.waits]
+        ages: list[float] = []
+        for some in portions(findings.ranks.values()):
+            ages += [wait.seconds for report in some for wait in report.waits]
+            yield len(some)
         still = min([*ages, *(r.idle for r in roots if r.kind == "computing")], default=0.0)
         longest = max(_STILL_REST, 2 * _CALM_REST * len(self._brokers.known) / 100)
         limits = longest, self._view.spec.lost / 3, *(root.left for root in roots)
@@ -165,15 +187,70 @@ class WaitCollector:
         for broker in live:
             broker.peer.send(m.CollectWaits(self._round))
 
-    @long_walk()
     def _conclude(self) -> None:
         """If a live broker has not answered, its silence must not convict its ranks."""
-        partial = self._awaited()
+        is_whole = not self._awaited()
         answers, self._answers, self._asked = self._answers, {}, None
-        ticks = self._ended = self._brokers.ticks
+        self._is_working = True
+        self._walker.add(self._answer(answers, is_whole))
+
+    def _answer(self, answers: dict[Broker, m.WaitReport], is_whole: bool) -> Walk[None]:
+        inquirers, self._inquirers = self._inquirers, []
+        try:
+            work = self._work_through(answers, is_whole, bool(inquirers))
+            status = yield from without_collection(work)
+        finally:
+            self._is_working, self._ended = False, self._brokers.ticks
+        if status is None:
+            self._next_inquirers += inquirers
+        else:
+            for answer in inquirers:
+                answer(status)
+
+    def _work_through(
+        self, answers: dict[Broker, m.WaitReport], is_whole: bool, needs_status: bool
+    ) -> Walk[Status | None]:
+        view = self._view.snapshot()
+        registry, reasons = self._registry.snapshot(view), self._reasons()
+        status = outline(view, self._brokers, self._name) if needs_status else None
+        holders = whole_holders(view, self._brokers) if needs_status else {}
+        findings = self._findings_but_ranks(answers)
+        findings.ranks = yield from _merged(each.ranks for each in answers.values())
+        for key, reason in reasons.items():
+            if report := findings.ranks.get(key):
+                report.reason = report.reason or reason
+        graph = WaitForGraph(view, registry, findings, self._memory)
+        roots = yield from graph.roots()
+        earlier, self._memory = self._memory, graph.memory
+        yield from emptied(earlier.still, earlier.unexplained, earlier.advanced)
+        if is_whole:
+            yield from self.stragglers.note(findings.ranks)
+            yield from self.mind_roots(roots, findings)
+        groups = yield from _grouped(roots)
+        self._calm = bool(roots) and all(root.kind in _CALM for root in roots)
+        self._still_rest = (yield from self._rest_if_still(roots, findings)) if is_whole else 0.0
+        if is_whole:
+            guests = _dead_guests(view, roots)
+            diagnoses = yield from _diagnoses(roots, groups, guests, answers)
+            if self._is_as_in(view):
+                self._act(roots, findings, guests)
+                for broker, message in diagnoses.items():
+                    broker.peer.send(message)
+        if status:
+            for group in groups:
+                status.causes.append(_cause(group[0], *(yield from _counted(group))))
+            yield from add_ranks(status, view, registry, holders, findings)
+            for rank in status.ranks if self.stragglers.found else ():
+                if straggler := self.stragglers.found.get((rank.component, rank.rank)):
+                    rank.slowdown = straggler.slowdown
+        yield from emptied(*groups, roots, *(a.ranks for a in answers.values()), findings.ranks)
+        return status if self._is_as_in(view) else None
+
+    def _findings_but_ranks(self, answers: dict[Broker, m.WaitReport]) -> Findings:
         self._note_unserved()
-        findings = Findings(
-            _merged(report for answer in answers.values() for report in answer.ranks),
+        ticks = self._brokers.ticks
+        return Findings(
+            {},
             merge_wait_edges([edge for answer in answers.values() for edge in answer.wait_edges]),
             {shard: (ticks - since) * TICK for (shard, _), since in self._unserved_since.items()},
             dict(each for answer in answers.values() for each in answer.stalled.items()),
@@ -181,62 +258,58 @@ class WaitCollector:
             dict(each for answer in answers.values() for each in answer.workers_quiet.items()),
             {broker.holder.name: answer.health.disk_error for broker, answer in answers.items()},
         )
-        for key, reason in self._reasons().items():
-            if report := findings.ranks.get(key):
-                report.reason = report.reason or reason
-        graph = WaitForGraph(self._view, self._registry, findings, self._memory)
-        roots, self._memory = graph.roots(), graph.memory
-        if not partial:
-            self.stragglers.note(findings.ranks)
-            self.mind_roots(roots, findings)
-        groups = _grouped(roots)
-        self._calm = bool(roots) and all(root.kind in _CALM for root in roots)
-        self._still_rest = 0.0 if partial else self._rest_if_still(roots, findings)
-        if not partial:
-            gone = (findings.ranks.get((r.component, r.rank)) for r in roots if r.kind == "lost")
-            self._registry.note_awaited(filter(None, gone), findings.ranks)
-            self._announce(roots, _texts(groups), answers)
-        inquirers, self._inquirers = self._inquirers, []
-        if inquirers:
-            found = [_cause(group[0], group) for group in groups]
-            status = overview(
-                self._view, self._brokers, self._registry, self._name, findings, found
-            )
-            for rank in status.ranks:
-                if straggler := self.stragglers.found.get((rank.component, rank.rank)):
-                    rank.slowdown = straggler.slowdown
-            for answer in inquirers:
-                answer(status)
 
-    def _announce(
-        self,
-        roots: list[Root],
-        texts: dict[Root, str],
-        answers: dict[Broker, m.WaitReport],
-    ) -> None:
-        root_of = {waiter: root for root in with_signs(roots) for waiter in root.waiters}
-        gone = (root for root in roots if root.due and root.kind != "deadlock")
-        guests = {root.component for root in gone if self._view.is_guest(root.component)}
+    def _is_as_in(self, snapshot: ClusterMetadata) -> bool:
+        now, then = self._view.run, snapshot.run
+        return (now.generation, now.history) == (then.generation, then.history)
+
+    def _act(self, roots: list[Root], findings: Findings, dead_guests: set[str]) -> None:
+        gone = (findings.ranks.get((r.component, r.rank)) for r in roots if r.kind == "lost")
+        self._registry.note_awaited(filter(None, gone), findings.ranks)
         for each in roots:
             if each.closed_life:
                 self._registry.end_cuts(each.component, each.rank, each.closed_life)
-        for guest in sorted(guests):
+        for guest in sorted(dead_guests):
             self._registry.detach(m.Detach(0, guest))  # A guest's death does not end the run.
-        speakers = dict(sorted((waiter.key for waiter in root_of), reverse=True))
-        for broker, answer in answers.items():
-            diagnoses: dict[object, m.Diagnosis] = {}
-            waits = ((each, wait) for each in answer.ranks for wait in each.waits)
-            for report, wait in with_signs(waits):
+
+
+def _dead_guests(view: ClusterMetadata, roots: list[Root]) -> set[str]:
+    gone = (root for root in roots if root.due and root.kind != "deadlock")
+    return {root.component for root in gone if view.is_guest(root.component)}
+
+
+def _diagnoses(
+    roots: list[Root],
+    groups: list[list[Root]],
+    dead_guests: set[str],
+    answers: dict[Broker, m.WaitReport],
+) -> Walk[dict[Broker, m.Diagnoses]]:
+    texts = yield from _texts(groups)
+    root_of: dict[Waiter, Root] = {}
+    speakers: dict[str, float] = {}
+    """Each component's first rank that waits."""
+    for waiter, cause in ((waiter, root) for root in roots for waiter in root.waiters):
+        root_of[waiter], (component, rank) = cause, waiter.key
+        speakers[component] = min(rank, speakers.get(component, inf))
+        yield 1
+    found = {}
+    for broker, answer in answers.items():
+        diagnoses: dict[object, m.Diagnosis] = {}
+        for report in answer.ranks:
+            for wait in report.waits:
                 key = component, rank = report.component, report.rank
                 root = root_of.get(Waiter(key, "" if wait is report.wait else wait.name))
                 if root and wait.seconds >= 0.2:
-                    fails = root.due and root.component not in guests
+                    fails = root.due and root.component not in dead_guests
                     aloud = speakers[component] == rank and _worth_logging(root, wait.seconds)
-                    told = texts[root], aloud, root.failure if fails else None
+                    text = texts[root.kind, root.component, root.coupling]
+                    told = text, aloud, root.failure if fails else None
                     diagnosis = diagnoses.setdefault(told, m.Diagnosis([], *told))
                     diagnosis.calls.append((*key, report.life, wait.ticket))
-            if diagnoses:
-                broker.peer.send(m.Diagnoses(list(diagnoses.values())))
+            yield 1
+        if diagnoses:
+            found[broker] = m.Diagnoses(list(diagnoses.values()))
+    return found
 
 
 def _worth_logging(root: Root, waited: float) -> bool:
@@ -246,10 +319,16 @@ def _worth_logging(root: Root, waited: float) -> bool:
     return waited > (_PATIENT if root.kind == "absent" else _QUIET)
 
 
-def _merged(reports: Iterable[RankReport]) -> dict[Rank, RankReport]:
+def _merged(answers: Iterable[list[RankReport]]) -> Walk[dict[Rank, RankReport]]:
     """One report for each rank, from those of its holders."""
+    by_life: dict[tuple[int, bool], list[RankReport]] = defaultdict(list)
+    for reports in answers:
+        for report in reports:
+            by_life[report.life, report.registered].append(report)
+        yield len(reports)
     merged: dict[Rank, RankReport] = {}
-    for report in with_signs(sorted(reports, key=attrgetter("life", "registered"), reverse=True)):
+    for report in (each for life in sorted(by_life, reverse=True) for each in by_life[life]):
+        yield 1
         first = merged.setdefault((report.component, report.rank), report)
         if first is report or first.life != report.life:
             continue
@@ -283,30 +362,36 @@ def _gravity(root: Root) -> tuple[int, float, int]:
     return GRAVITY.index(root.kind), -root.idle, root.time
 
 
-def _grouped(roots: list[Root]) -> list[list[Root]]:
+def _grouped(roots: list[Root]) -> Walk[list[list[Root]]]:
     """The roots of one kind in one component make one cause. The gravest come first."""
-    groups: dict[tuple[str, str], list[Root]] = {}
-    for root in with_signs(sorted(roots, key=_gravity)):
-        groups.setdefault((root.kind, root.component), []).append(root)
+    groups: dict[tuple[str, str], list[Root]] = defaultdict(list)
+    for some in portions((yield from ordered(roots, _gravity))):
+        for root in some:
+            groups[root.kind, root.component].append(root)
+        yield len(some)
     return list(groups.values())
 
 
-def _texts(groups: list[list[Root]]) -> dict[Root, str]:
-    """A rank is told of the step that it needs, and not of another reader's."""
-    texts: dict[Root, str] = {}
+def _texts(groups: list[list[Root]]) -> Walk[dict[tuple[str, str, str], str]]:
+    """By kind, component and coupling. A rank is told of the step that it needs, and no other."""
+    texts: dict[tuple[str, str, str], str] = {}
     for group in groups:
-        firsts = {root.coupling: root for root in reversed(group)}
-        by_coupling = {coupling: _cause(first, group).text for coupling, first in firsts.items()}
-        texts |= {root: by_coupling[root.coupling] for root in group}
+        counts = yield from _counted(group)
+        for first in {root.coupling: root for root in reversed(group)}.values():
+            texts[first.kind, first.component, first.coupling] = _cause(first, *counts).text
     return texts
 
 
-def _cause(first: Root, group: list[Root]) -> Cause:
-    ranks = {waiter.key: None for root in with_signs(group) for waiter in root.waiters}
-    waiters = Counter(component for component, _ in ranks)
+def _counted(group: list[Root]) -> Walk[tuple[Counter[str], int]]:
+    """How many ranks of each component wait for these roots, and how many ranks they are."""
+    ranks = dict.fromkeys((yield from listed(w.key for root in group for w in root.waiters)))
+    return Counter(component for component, _ in ranks), len({root.rank for root in group})
+
+
+def _cause(first: Root, waiters: Counter[str], count: int) -> Cause:
     *some, last = sorted(waiters)
     who = f"{', '.join(some)} and {last} wait" if some else f"{last} waits"
-    others = len({root.rank for root in group}) - 1
+    others = count - 1
     text = f"{who} for {first.component} rank {first.rank}, which {first.state}" + (
         f", and likewise for {others} more of its ranks." if others else "."
     )

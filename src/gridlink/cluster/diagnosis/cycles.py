@@ -6,10 +6,11 @@ that polls several inputs is in a cycle only if none of them can come.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterator, Mapping
+from collections.abc import Callable, Container, Mapping
 
 from gridlink.cluster.diagnosis.root_cause import Rank, Root, Waiter
 from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.walks import Walk, filtered, portions
 from gridlink.config.coupling import Coupling
 from gridlink.wire.report import BRIEF, Failure, RankReport, Wait
 
@@ -20,37 +21,58 @@ Standing = tuple[object, ...]
 
 class CycleFinder:
     def __init__(
-        self,
-        view: ClusterMetadata,
-        ranks: Mapping[Rank, RankReport],
-        waits: Mapping[Waiter, Wait],
-        earlier: Mapping[Standing, float],
+        self, view: ClusterMetadata, ranks: Mapping[Rank, RankReport], waits: Mapping[Waiter, Wait]
     ) -> None:
         self._view, self._ranks, self._waits = view, ranks, waits
-        self.still: dict[Standing, float] = {}
-        """How long each wait had lasted, when a survey first found its rank standing so."""
         self._still_for: dict[Waiter, float] = {}
         """Of those that an earlier survey found."""
-        self._ends: dict[object, Waiter] = {
-            Waiter(waiter.key, name): waiter for waiter in waits for name in waits[waiter].others
-        }
+        self._ends: dict[object, Waiter] = {}
         """For a poll, the get that its rank would leave off if the poll's read came."""
-        for waiter, wait in waits.items():
-            standing = _standing(ranks[waiter.key], wait)
-            since = self.still[standing] = min(earlier.get(standing, wait.seconds), wait.seconds)
+
+    def compare(self, earlier: Mapping[Standing, float]) -> Walk[dict[Standing, float]]:
+        """Gives how long each wait had lasted, when a survey first found its rank standing so."""
+        still = {}
+        for waiter, wait in self._waits.items():
+            for name in wait.others:
+                self._ends[Waiter(waiter.key, name)] = waiter
+            standing = _standing(self._ranks[waiter.key], wait)
+            since = still[standing] = min(earlier.get(standing, wait.seconds), wait.seconds)
             if standing in earlier:
                 self._still_for[waiter] = wait.seconds - wait.unasked - since
+            yield 1
+        return still
 
-    def find(self, needs: Edges, claimed: Container[object]) -> Iterator[tuple[Root, list[object]]]:
-        """Each cycle with its nodes. The caller adds all that leads to it to `claimed`."""
-        for cycle in _cycles(needs, self._is_deadlocked, self._ends, claimed):
-            yield self._root(cycle, "Deadlock"), cycle
-        polling = (each for each in self._still_for if each.poll or self._waits[each].may_go_on)
+    def find(
+        self,
+        needs: Edges,
+        claimed: Container[object],
+        claim: Callable[[Root, list[object]], Walk[None]],
+    ) -> Walk[None]:
+        """Gives `claim` each cycle with its nodes. It adds all that leads to them to `claimed`."""
+
+        def search(edges: Edges, is_stuck: Callable[[Waiter], bool], error: str) -> Walk[None]:
+            stuck = yield from _leading_to_cycles(edges, is_stuck, self._ends)
+            for node in stuck:
+                path: dict[object, int] = {}
+                while node not in path and node not in claimed:
+                    path[node] = len(path)
+                    node = next(filter(stuck.__contains__, edges[node]))
+                    yield 1
+                if node in path:
+                    cycle = list(path)[path[node] :]
+                    yield from claim(self._root(cycle, error), cycle)
+
+        yield from search(needs, self._is_deadlocked, "Deadlock")
+        polling = yield from filtered(self._is_polling, self._still_for)
         if any(map(self._is_stalled, polling)):
-            roots = {need: None for each in needs.values() for need in each}
-            polls: Edges = {root: self._polls_of(root) for root in roots if isinstance(root, Root)}
-            for cycle in _cycles(needs | polls, self._is_stalled, self._ends, claimed):
-                yield self._root(cycle, "PeerStalled"), cycle
+            edges = dict(needs)
+            for some in portions(need for each in needs.values() for need in each):
+                edges |= {root: self._polls_of(root) for root in some if isinstance(root, Root)}
+                yield len(some)
+            yield from search(edges, self._is_stalled, "PeerStalled")
+
+    def _is_polling(self, waiter: Waiter) -> bool:
+        return bool(waiter.poll) or self._waits[waiter].may_go_on
 
     def _is_deadlocked(self, waiter: Waiter) -> bool:
         wait = self._waits[waiter]
@@ -123,11 +145,12 @@ def call_text(wait: Wait) -> str:
     return f'{wait.call}("{wait.name}", t={wait.time})'
 
 
-def reverse(edges: Edges) -> Edges:
+def reverse(edges: Edges) -> Walk[Edges]:
     found: Edges = defaultdict(list)
-    for node, others in edges.items():
-        for other in others:
+    for some in portions((node, other) for node, others in edges.items() for other in others):
+        for node, other in some:
             found[other].append(node)
+        yield len(some)
     return found
 
 
@@ -141,40 +164,31 @@ def _standing(report: RankReport, wait: Wait) -> Standing:
     return report.component, report.rank, report.life, call, progress
 
 
-def _cycles(
-    needs: Edges,
-    is_stuck: Callable[[Waiter], bool],
-    ends: Mapping[object, Waiter],
-    claimed: Container[object],
-) -> Iterator[list[object]]:
-    stuck = _leading_to_cycles(needs, is_stuck, ends)
-    for node in stuck:
-        path: dict[object, int] = {}
-        while node not in path and node not in claimed:
-            path[node] = len(path)
-            node = next(filter(stuck.__contains__, needs[node]))
-        if node in path:
-            yield list(path)[path[node] :]
-
-
 def _leading_to_cycles(
     needs: Edges, is_stuck: Callable[[Waiter], bool], ends: Mapping[object, Waiter]
-) -> dict[object, None]:
+) -> Walk[dict[object, None]]:
     """A call needs all that it waits for. A rank that polls goes on with any of its reads."""
-    stuck = {node: None for node in needs if not isinstance(node, Waiter) or is_stuck(node)}
-    counts = Counter({node: sum(need in stuck for need in needs[node]) for node in stuck})
-    needed_by = reverse({node: needs[node] for node in stuck if counts[node]})
+    nodes = yield from filtered(lambda node: not isinstance(node, Waiter) or is_stuck(node), needs)
+    stuck, counts = dict.fromkeys(nodes), Counter[object]()
+    for node in stuck:
+        counts[node] = sum(map(stuck.__contains__, needs[node]))
+        yield 1 + len(needs[node])
+    needed_by = yield from reverse({node: needs[node] for node, count in counts.items() if count})
 
     def is_free(node: object) -> bool:
         return not counts[node] or (isinstance(node, Root) and counts[node] < len(needs[node]))
 
-    free = list(filter(is_free, stuck))
+    free = yield from filtered(is_free, stuck)
     free += (get for poll, get in ends.items() if poll not in stuck)
     for node in free:
         if node in stuck:
             del stuck[node]
-            counts.subtract(needed_by[node])
-            free += filter(is_free, needed_by[node])
+            for other in needed_by.get(node, ()):
+                counts[other] -= 1
+                if is_free(other):
+                    free.append(other)
+                yield 1
             if node in ends:
                 free.append(ends[node])
+        yield 1
     return stuck

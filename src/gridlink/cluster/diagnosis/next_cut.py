@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 from gridlink.cluster.metadata import ClusterMetadata
+from gridlink.cluster.walks import Walk, filtered
 from gridlink.config.cuts import cut_period
 from gridlink.config.times.periods import next_due
 from gridlink.wire.report import RankReport
@@ -10,7 +11,7 @@ from gridlink.wire.report import RankReport
 
 def awaited_ranks(
     view: ClusterMetadata, reports: Mapping[tuple[str, int], RankReport]
-) -> list[tuple[str, int]]:
+) -> Walk[list[tuple[str, int]]]:
     """Those of the hindmost models that lack its checkpoint, or its put `ahead`."""
     names = view.checkpointing_names()
     reached = min((view.components[name].reached for name in names), default=0)
@@ -26,7 +27,7 @@ def awaited_ranks(
             )
         )
 
-    def awaited(name: str) -> list[int]:
+    def awaited(name: str) -> Walk[list[int]]:
         """If only ranks that have left lack it, the others must go on until it does without."""
         record, ranks = view.components[name], range(view.specs[name].ranks)
         left = set(record.left_at)
@@ -34,9 +35,12 @@ def awaited_ranks(
             report = reports.get((name, rank)) if view.specs[name].may_lose_ranks else None
             if report and (report.closed or view.has_exited(name, rank, report.life)):
                 left.add(rank)
-        late = [rank for rank in ranks if lacks(name, reports.get((name, rank)))]
+        late = yield from filtered(lambda rank: lacks(name, reports.get((name, rank))), ranks)
         staying = [rank for rank in ranks if late and rank not in left]
         return [rank for rank in late if rank not in left] or staying or late
 
-    behind = (name for name in names if view.components[name].reached < cut)
-    return [(name, rank) for name in behind for rank in awaited(name)]
+    found: list[tuple[str, int]] = []
+    for name in names:
+        if view.components[name].reached < cut:
+            found += [(name, rank) for rank in (yield from awaited(name))]
+    return found

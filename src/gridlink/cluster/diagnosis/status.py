@@ -7,13 +7,12 @@ from gridlink.cluster.membership import BrokerRecord, Membership, natural_order
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.cluster.resuming import resumed
+from gridlink.cluster.walks import Walk, listed
 from gridlink.config.coupling import Coupling
 from gridlink.config.times.periods import count_due
-from gridlink.util.sign_of_life import with_signs
 from gridlink.wire.report import SUSPENDED, Health, ProgressSummary, RankReport
 from gridlink.wire.status import (
     BrokerStatus,
-    Cause,
     ComponentStatus,
     InputStatus,
     RankState,
@@ -22,15 +21,9 @@ from gridlink.wire.status import (
 )
 
 
-def overview(
-    view: ClusterMetadata,
-    brokers: Membership,
-    registry: RankRegistry,
-    coordinator: str,
-    findings: Findings,
-    causes: list[Cause],
-) -> Status:
-    status = Status(run=view.spec.name, generation=view.run.generation, causes=causes)
+def outline(view: ClusterMetadata, brokers: Membership, coordinator: str) -> Status:
+    """What needs no survey."""
+    status = Status(run=view.spec.name, generation=view.run.generation)
     status.rewinds, status.resumed = view.run.rewinds, resumed(view)
     status.lost_members = view.run.lost_members
     names = sorted(brokers.known, key=natural_order)
@@ -39,27 +32,42 @@ def overview(
     for broker in status.brokers:
         broker.awaited = broker.name in absent
         broker.unfinished = is_unfinished(view, brokers.known[broker.name])
-    holders = {
+    return status
+
+
+def whole_holders(view: ClusterMetadata, brokers: Membership) -> dict[str, list[str]]:
+    """By shard, the brokers that have all its data now."""
+    return {
         shard: [holder.name for holder in placement.whole if brokers.alive(holder)]
         for shard, placement in view.placements.items()
     }
-    by_component = {}
+
+
+def add_ranks(
+    status: Status,
+    view: ClusterMetadata,
+    registry: RankRegistry,
+    holders: dict[str, list[str]],
+    findings: Findings,
+) -> Walk[None]:
+    """With the components and inputs, which sum them up."""
+    by_component: dict[str, list[RankStatus]] = {}
     for name, spec in view.specs.items():
         record = view.components[name]
         if record.guest and record.detached:
             continue
-        reports = [findings.ranks.get((name, rank)) for rank in range(spec.ranks)]
-        known = registry.ranks(name)
-        by_component[name] = ranks = [
-            _rank(name, rank, holders.get(known.shards[rank]), known.lives[rank], report)
-            for rank, report in with_signs(enumerate(reports))
-        ]
-        for each in with_signs(ranks):
-            each.replaced = registry.is_replaced(name, each.rank, each.life)
-        status.ranks += ranks
         inputs = [] if spec.outputs else [c for c in view.couplings.values() if c.consumer == name]
-        firsts = [(each, each.first) for each in inputs]
-        times = [_time(r, firsts) for r in with_signs(reports) if r and r.time is not None]
+        firsts, known, times = [(each, each.first) for each in inputs], registry.ranks(name), []
+        ranks = by_component[name] = []
+        for rank in range(spec.ranks):
+            report = findings.ranks.get((name, rank))
+            each = _rank(name, rank, holders.get(known.shards[rank]), known.lives[rank], report)
+            each.replaced = registry.is_replaced(name, rank, each.life)
+            ranks.append(each)
+            if report and report.time is not None:
+                times.append(_time(report, firsts))
+            yield 1
+        status.ranks += ranks
         status.components.append(
             ComponentStatus(
                 name=name,
@@ -73,12 +81,9 @@ def overview(
                 guest=record.guest is not None,
             )
         )
-    status.inputs = [
-        _input(each, by_component)
-        for each in view.couplings.values()
-        if view.lost_from(each) is None
-    ]
-    return status
+    for coupling in view.couplings.values():
+        if view.lost_from(coupling) is None:
+            status.inputs.append((yield from _input(coupling, by_component)))
 
 
 def progress(view: ClusterMetadata, brokers: Membership) -> ProgressSummary:
@@ -187,17 +192,18 @@ def _state(report: RankReport, life: int) -> RankState:
     return "waiting" if report.wait else "running"
 
 
-def _input(coupling: Coupling, ranks: dict[str, list[RankStatus]]) -> InputStatus:
+def _input(coupling: Coupling, ranks: dict[str, list[RankStatus]]) -> Walk[InputStatus]:
     """A rank that nobody needs may be far ahead of the rest, so the slowest producer counts.
 
     Or it may have closed without a single call.
     """
     spec, producers = coupling.input, ranks[coupling.producer]
     busy = [rank for rank in producers if rank.state != "closed" or rank.time is not None]
-    unsaved = min(rank.outputs.get(spec.output, 0) for rank in busy or producers)
+    unsaved = min((yield from listed(r.outputs.get(spec.output, 0) for r in busy or producers)))
     readers = [rank for rank in ranks[coupling.consumer] if rank.state != "closed"]
     first = coupling.first
-    unread = min((r.inputs.get(coupling.name, first) for r in with_signs(readers)), default=None)
+    unreads = yield from listed(rank.inputs.get(coupling.name, first) for rank in readers)
+    unread = min(unreads, default=None)
     behind = 0 if unread is None else count_due(spec.every, unread, unsaved + spec.lag)
     return InputStatus(
         consumer=coupling.consumer,

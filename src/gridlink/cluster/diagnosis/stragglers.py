@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from gridlink.cluster.diagnosis.root_cause import Rank
 from gridlink.cluster.metadata import ClusterMetadata
-from gridlink.util.sign_of_life import with_signs
+from gridlink.cluster.walks import Walk
 from gridlink.wire.report import RankReport
 from gridlink.wire.status import Timing
 
@@ -56,10 +56,11 @@ class Stragglers:
     def window(self) -> float:
         return max(self._view.spec.lost / _WINDOWS, self._view.spec.ranks * _SECONDS_A_RANK)
 
-    def note(self, reports: Mapping[Rank, RankReport]) -> None:
-        window, earlier = self.window, self._watches
-        self._watches, self.found = {}, {}
-        for key, report in with_signs(reports.items()):
+    def note(self, reports: Mapping[Rank, RankReport]) -> Walk[None]:
+        window, earlier, found = self.window, self._watches, {}
+        self._watches = {}
+        for key, report in reports.items():
+            yield 1
             if not (timing := report.timing) or report.closed or report.away != 0:
                 continue
             watch = earlier.get(key)
@@ -76,7 +77,8 @@ class Stragglers:
             if len(watch.wasted) >= _SPELL:
                 usual, wasted = _pace(watch.usual), sum(watch.wasted) - max(watch.wasted)
                 slowdown, time = watch.pace / usual, report.time or 0
-                self.found[key] = Straggler(watch.life, slowdown, wasted, time, usual)
+                found[key] = Straggler(watch.life, slowdown, wasted, time, usual)
+        self.found = found
 
 
 def _waste(usual: Timing, window: Timing) -> float:

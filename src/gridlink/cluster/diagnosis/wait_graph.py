@@ -15,8 +15,8 @@ from gridlink.cluster.diagnosis.next_cut import awaited_ranks
 from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root, RootCauseClassifier, Waiter
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
+from gridlink.cluster.walks import Walk, emptied, filtered, listed, ordered
 from gridlink.config.coupling import Coupling
-from gridlink.util.sign_of_life import with_signs
 from gridlink.wire.messages import ANY
 from gridlink.wire.report import Wait, WaitEdge
 from gridlink.wire.status import CauseKind
@@ -43,88 +43,104 @@ class WaitForGraph:
         self._view, self._registry, self._earlier = view, registry, earlier
         self._findings, self._ranks, self._unserved = findings, findings.ranks, findings.unserved
         self._judge = RootCauseClassifier(view, registry, findings)
-        self._waits = {
-            Waiter(key, "" if wait is report.wait else wait.name): wait
-            for key, report in with_signs(self._ranks.items())
-            for wait in report.waits
-        }
-        self._blocked = {key for key, report in self._ranks.items() if report.wait}
+        self._waits: dict[Waiter, Wait] = {}
+        self._blocked: set[Rank] = set()
         """A rank between polls is free to go on, so no chain leads through it."""
-        self._needs: Edges = {waiter: [] for waiter in with_signs(self._waits)}
+        self._needs: Edges = {}
         self._roots: dict[object, Root] = {}
         self._readers: dict[object, Callable[[], Root]] = {}
         """For each group of held puts: a consumer that holds them, as the end of their chain."""
         self._unregistered: dict[str, list[Rank]] = {}
         self._departed: dict[str, list[Rank]] = defaultdict(list)
         """By shard."""
-        for key, report in self._ranks.items() if self._unserved else ():
-            if report.away and report.joined and not report.closed:
-                self._departed[self._shard_of(key)].append(key)
-        self._cycles = CycleFinder(view, self._ranks, self._waits, earlier.still)
-        self.memory = Memory(self._cycles.still)
-        for edge in sorted(findings.wait_edges, key=lambda h: h.coupling):  # for a steady text
-            if coupling := view.couplings.get(edge.coupling):
-                self._link(coupling, edge)
-        for waiter, wait in with_signs(self._waits.items()):
-            self._link_shards(waiter, wait)
+        self.memory = Memory()
 
-    def roots(self) -> list[Root]:
+    def roots(self) -> Walk[list[Root]]:
         """Each with the waits that it decides."""
-        needed_by = reverse(self._needs)
+        yield from self._link_all()
+        cycles = CycleFinder(self._view, self._ranks, self._waits)
+        self.memory.still = yield from cycles.compare(self._earlier.still)
+        needed_by = yield from reverse(self._needs)
+        found: dict[Root, None] = {}
         claimed: set[object] = set()
         held: dict[object, None] = {}
         """The puts behind a read that is slow to come. Its reader lives, so they wait on."""
 
-        def claim(root: Root, start: Iterable[object]) -> Root:
+        def claim(root: Root, start: Iterable[object]) -> Walk[None]:
+            found[root] = None
             reached = [node for node in start if node not in claimed]
             claimed.update(reached)
             for node in reached:
                 if isinstance(node, Waiter):
                     root.waiters.append(node)
-                for other in needed_by[node]:
+                for other in (others := needed_by.get(node, ())):
                     if root.in_transit and other in self._readers:
                         held[other] = None
                     elif other not in claimed:
                         claimed.add(other)
                         reached.append(other)
-            return root
+                yield 1 + len(others)
 
-        found = [claim(root, cycle) for root, cycle in self._cycles.find(self._needs, claimed)]
-        ends = sorted(self._roots.values(), key=_urgency)
-        found += [claim(root, [root]) for root in with_signs(ends)]
-        found += [claim(self._readers[puts](), [puts]) for puts in held]
-        return [root for root in dict.fromkeys(found) if root.waiters]
+        yield from cycles.find(self._needs, claimed, claim)
+        for root in (yield from ordered(self._roots.values(), _urgency)):
+            yield from claim(root, [root])
+        for puts in held:
+            yield from claim(self._readers[puts](), [puts])
+        roots = [root for root in found if root.waiters]
+        found.clear()
+        claimed.clear()
+        self._readers.clear()
+        yield from emptied(needed_by, self._needs, self._roots, self._waits)
+        return roots
+
+    def _link_all(self) -> Walk[None]:
+        for key, report in self._ranks.items():
+            for wait in report.waits:
+                waiter = Waiter(key, "" if wait is report.wait else wait.name)
+                self._waits[waiter], self._needs[waiter] = wait, []
+            if report.wait:
+                self._blocked.add(key)
+            if self._unserved and report.away and report.joined and not report.closed:
+                self._departed[self._shard_of(key)].append(key)
+            yield 1
+        for edge in sorted(self._findings.wait_edges, key=lambda h: h.coupling):  # a steady text
+            if coupling := self._view.couplings.get(edge.coupling):
+                yield from self._link(coupling, edge)
+        for waiter, wait in self._waits.items():
+            self._link_shards(waiter, wait)
+            yield 1
 
     def _shard_of(self, key: Rank) -> str:
         return self._registry.ranks(key[0]).shards[key[1]]
 
-    def _link(self, coupling: Coupling, edge: WaitEdge) -> None:
+    def _link(self, coupling: Coupling, edge: WaitEdge) -> Walk[None]:
         puts = edge.call == "put"
         component = coupling.producer if puts else coupling.consumer
         call = edge.call, coupling.input.output if puts else coupling.name, edge.time
-        waiters = [
-            waiter
-            for rank in with_signs(edge.waiters)
-            for poll in ("", call[1])
-            if (wait := self._waits.get(waiter := Waiter((component, rank), poll)))
-            and (wait.call, wait.name, wait.time) == call
-            and not (wait.only_asks and edge.blockers)
-        ]
+        waiters, seconds = [], -inf
+        for rank in edge.waiters:
+            for poll in ("", call[1]):
+                wait = self._waits.get(waiter := Waiter((component, rank), poll))
+                is_that = wait and (wait.call, wait.name, wait.time) == call
+                if wait and is_that and not (wait.only_asks and edge.blockers):
+                    waiters.append(waiter)
+                    seconds = max(seconds, wait.seconds - wait.unasked)
+            yield 1
         if not waiters:
             return
-        seconds = max(self._waits[each].seconds - self._waits[each].unasked for each in waiters)
         if edge.after_cut is not None:
-            return self._link_cut(coupling, edge, waiters, seconds)
+            return (yield from self._link_cut(coupling, edge, waiters, seconds))
         time = edge.time if puts else coupling.window(edge.time)[1]
-        blockers = self._blockers(coupling, edge, time)
-        needs: list[object] = [
+        blockers = yield from self._blockers(coupling, edge, time)
+        found = yield from listed(
             Waiter(key)
             if key in self._blocked and not (puts and coupling.name in self._ranks[key].unplanned)
             else self._root(key, coupling, puts, time, seconds)
-            for key in with_signs(blockers)
-        ]
+            for key in blockers
+        )
+        needs: list[object] = [*found]
         if not puts:
-            needs += self._awaited_for_vouching(coupling, edge.blockers, time, seconds)
+            needs += yield from self._awaited_for_vouching(coupling, edge.blockers, time, seconds)
         if not needs and not edge.blockers:
             needs = [
                 self._shard_root(shard, name, time)
@@ -146,7 +162,7 @@ class WaitForGraph:
 
     def _awaited_for_vouching(
         self, coupling: Coupling, blockers: list[int], time: int, waited: float
-    ) -> list[object]:
+    ) -> Walk[list[object]]:
         """What a get waits for, if some of these ranks have made its put and that is withheld."""
         producer, output = coupling.producer, coupling.input.output
         reports = filter(None, (self._ranks.get((producer, rank)) for rank in blockers))
@@ -159,6 +175,7 @@ class WaitForGraph:
                 needs.append(self._vouching_root(key, coupling, first, waited))
             elif self._owes_past_its_get(key, output, time):
                 needs.append(Waiter(key))
+            yield 1
         return needs
 
     def _owes_past_its_get(self, key: Rank, output: str, time: int) -> bool:
@@ -181,34 +198,36 @@ class WaitForGraph:
 
     def _link_cut(
         self, coupling: Coupling, edge: WaitEdge, waiters: list[Waiter], seconds: float
-    ) -> None:
+    ) -> Walk[None]:
         if edge.after_cut != self._view.last_cut() or self._view.cuts_have_ended():
             return  # Its holder is about to hear.
-        self._needs[group := object()] = [
+        awaited = yield from awaited_ranks(self._view, self._ranks)
+        needs = yield from listed(
             Waiter(key)
             if key in self._blocked
             else self._roots.setdefault(
                 (key, "cut"), self._judge.short_of_cut(key, coupling, edge.time, seconds)
             )
-            for key in awaited_ranks(self._view, self._ranks)
-        ]
-        for waiter in waiters if self._needs[group] else ():
+            for key in awaited
+        )
+        self._needs[group := object()] = [*needs]
+        for waiter in waiters if needs else ():
             self._needs[waiter].append(group)
 
-    def _blockers(self, coupling: Coupling, edge: WaitEdge, time: int) -> list[Rank]:
-        producer, consumer = coupling.producer, coupling.consumer
+    def _blockers(self, coupling: Coupling, edge: WaitEdge, time: int) -> Walk[list[Rank]]:
+        producer, consumer, output = coupling.producer, coupling.consumer, coupling.input.output
         if not edge.blockers:
-            unplanned = self._missing(producer) + self._missing(consumer)
+            unplanned = (yield from self._missing(producer)) + (yield from self._missing(consumer))
             return unplanned + (self._absconded(coupling) if edge.call == "put" else [])
         if edge.call == "get":
             keys = ((producer, rank) for rank in edge.blockers)
-            return [key for key in keys if not self._has_put(key, coupling.input.output, time)]
-        behind = [
-            (consumer, rank)
-            for rank in edge.blockers
-            if not (report := self._ranks.get((consumer, rank)))
-            or coupling.held_from(report.inputs.get(coupling.name, 0)) <= time
-        ]
+            return (yield from filtered(lambda key: not self._has_put(key, output, time), keys))
+
+        def is_behind(key: Rank) -> bool:
+            report = self._ranks.get(key)
+            return not report or coupling.held_from(report.inputs.get(coupling.name, 0)) <= time
+
+        behind = yield from filtered(is_behind, ((consumer, rank) for rank in edge.blockers))
         if edge.overdue and is_overdue(self._view, coupling, time):
             late = [
                 (consumer, rank) for rank in self._registry.behind_checkpoint(consumer, self._ranks)
@@ -227,12 +246,12 @@ class WaitForGraph:
         complete = self._view.components[key[0]].checkpoint
         return key in self._blocked and max(self._ranks[key].checkpoints, default=0) > complete
 
-    def _missing(self, component: str) -> list[Rank]:
+    def _missing(self, component: str) -> Walk[list[Rank]]:
         if component not in self._unregistered:
             keys = ((component, rank) for rank in range(self._view.specs[component].ranks))
-            self._unregistered[component] = [
-                key for key in keys if not (key in self._ranks and self._ranks[key].registered)
-            ]
+            self._unregistered[component] = yield from filtered(
+                lambda key: not (key in self._ranks and self._ranks[key].registered), keys
+            )
         return self._unregistered[component]
 
     def _absconded(self, coupling: Coupling) -> list[Rank]:

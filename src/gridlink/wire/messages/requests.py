@@ -2,14 +2,15 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from gridlink.config.spec import ComponentSpec
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.messages.base import Message, Reply
 from gridlink.wire.records import EastwardFields
 from gridlink.wire.report import ProgressSummary
-from gridlink.wire.status import Status
+from gridlink.wire.status import RankStatus, Status
 
 
 class Request(Message):
@@ -292,7 +293,15 @@ class GetStatus(Request):
 
 
 class GetStatusReply(Reply):
-    status: Status
+    rest: Status
+    """All but the ranks."""
+    pages: list[bytes]
+    """The ranks, encoded already, so that a broker passes them on without looking at each."""
+
+    @property
+    def status(self) -> Status:
+        pages = (msgpack.decode(page, type=list[RankStatus]) for page in self.pages)
+        return replace(self.rest, ranks=[rank for page in pages for rank in page])
 
 
 class GetMetadata(Request):
