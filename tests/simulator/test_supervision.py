@@ -127,7 +127,7 @@ def test_a_debugger_on_one_rank_stops_the_whole_components_clock(monkeypatch):
     def mind(self, roots, findings, task_of, now):
         if now < 3 * STALLED and OCEAN in findings.ranks:
             findings.ranks[OCEAN].reason = hangs.SUSPENDED
-        real(self, roots, findings, task_of, now)
+        yield from real(self, roots, findings, task_of, now)
 
     monkeypatch.setattr(hangs.Hangs, "mind", mind)
     world = job(lambda world: busy(world, OTHER, 3.5 * STALLED))
@@ -192,7 +192,11 @@ def test_waits_that_go_round_never_excuse_all_the_models(waits, limits, held_up)
     ranks = {(name, 0): Mock(wait=Mock(seconds=100)) for name in "abc"}
     roots = [Root("computing", b, 1, 0, "", waiters=[Waiter((a, 0))]) for a, b in waits]
     limits = dict.fromkeys("abc", 10) | limits
-    assert hangs._held_up(roots, Findings(ranks, [], {}), limits) == set(held_up)
+    walk = hangs._held_up(roots, Findings(ranks, [], {}), limits)
+    with pytest.raises(StopIteration) as end:
+        while True:
+            next(walk)
+    assert end.value.value == set(held_up)
 
 
 def test_partners_get_their_error_if_the_launcher_is_gone():
@@ -354,7 +358,7 @@ def takes_any_wait_for_a_hang(patch):
     real = hangs.Hangs.mind
 
     def mind(self, *arguments):
-        real(self, *arguments)
+        yield from real(self, *arguments)
         self.found = dict.fromkeys(self._stood_since, hangs.Hang(1, "is slow"))
 
     patch.setattr(hangs.Hangs, "mind", mind)
