@@ -11,7 +11,7 @@ from tests.harness import Run, cli
 from tests.support.edits.editing import edit, steps, text, variables
 from tests.support.experiment import run_file
 from tests.support.rewind.jobs import job, rewind
-from tests.support.stories import GRID, NORTH, SOUTH, check, globe, values
+from tests.support.stories import GRID, NORTH, SOUTH, check, globe, pair, values
 
 EDITS = [
     ('fields = ["x"], every = "1d"', 'fields = ["x", "y"], every = "1d"'),
@@ -173,3 +173,13 @@ def test_an_experiment_with_an_initial_file_goes_on_after_it_is_moved(tmp_path):
             assert (air.get("ocean", 0)["x"] == 7).all()
     finally:
         run.down()
+
+
+def test_check_names_a_later_end_once(start_run):
+    run = start_run("run.end = 20\n" + pair())
+    assert cli("down", "--dir", run.dir).returncode == 0
+    run.file.write_text(run.file.read_text().replace("run.end = 20", "run.end = 40"))
+    said = cli("check", run.file, "--dir", run.dir).stdout.splitlines()
+    assert [line for line in said if line.startswith("Edit")] == [
+        "Edit for the next job: end was 20 and is now 40."
+    ]

@@ -121,3 +121,47 @@ def test_a_reader_that_is_refused_after_both_holders_are_lost_ends_the_job_at_on
     assert supervisor.wait() == 1, supervisor.output
     assert "A restart would meet the same DataLost." in supervisor.output
     assert "gridlink rewind" in supervisor.output and notes(run, "air") == [1]
+
+
+EDITED_OCEAN = """
+is_edited = os.path.exists("edited")
+grid = gridlink.Grid.rectilinear(range(4), [0, 1], mask=[[True, True, {mask}]])
+with gridlink.join(name, grid=grid, cells={cells}) as link:
+    for t in link.times(10):
+        link.put("out", t, {{"x": [float(t)] * 3}})
+        link.checkpoint(t + 10)
+"""
+
+
+@pytest.mark.parametrize("starts_ranks", [False, True])
+@pytest.mark.parametrize(
+    ("mask", "cells", "option"),
+    [
+        ("not is_edited", "[0, 1, 2]", "--remask"),
+        ("True", "[2, 1, 0] if is_edited else [0, 1, 2]", "--redecompose"),
+    ],
+)
+def test_a_model_whose_masks_or_cells_have_changed_is_not_restarted(
+    start_run, mask, cells, option, starts_ranks
+):
+    text = f"""
+    run.end = 20
+    [components.ocean]
+    ranks = 1
+    command = "GRIDLINK_RANK=0 python ocean.py"
+    starts_ranks = {str(starts_ranks).lower()}
+    checkpoint_every = 10
+    outputs.out = {{ every = 10, fields = ["x"] }}
+    """
+    run = start_run(text, up=False)
+    write(run, ocean=EDITED_OCEAN.format(mask=mask, cells=cells))
+    first = job(run, "--for", 10)
+    assert first.wait() == 75, first.output
+    (run.path / "edited").touch()
+    refused = job(run)
+    assert refused.wait() == 1, refused.output
+    assert "Restarting" not in refused.output
+    [verdict] = [line for line in refused.output.splitlines() if line.startswith("RunFailed")]
+    assert "A restart would meet the same ConfigError." in verdict and option in verdict
+    last = job(run, option)
+    assert last.wait() == 0, last.output

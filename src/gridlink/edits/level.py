@@ -31,9 +31,10 @@ from gridlink.wire.messages import ANY
 
 def uneven(how: str) -> ConfigError:
     return ConfigError(
-        f"{how}. A run is edited only where it stands level, so rewind, or finish the job. Go back "
-        "to a cut with `gridlink rewind`, or run it as it was until each component's ranks have "
-        "closed at one step, and at a checkpoint if it takes any."
+        f"{how}. A run can be edited only at a consistent stop, so rewind, or finish the job. "
+        "`gridlink rewind` goes back to the last common checkpoint. To finish the job, run it "
+        "without the edit until each component's ranks have closed at one step, and at a "
+        "checkpoint if it takes any."
     )
 
 

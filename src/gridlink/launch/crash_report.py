@@ -10,10 +10,12 @@ from gridlink.launch.tasks import Task
 from gridlink.util.slurmctld import NO_STEP
 from gridlink.wire.horizons import ACCEPT_LOSSES
 from gridlink.wire.job import Exit
+from gridlink.wire.records import JOINED_OTHERWISE
 
 _SECONDARY = re.compile(r"\b(?:PeerLost|PeerStalled|EndOfStream|RunStopped): .*")
 _OWN = re.compile(
-    r"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch): (?:.*?\bt=(\d+)(?: \([-\d :]+\))?\))?"
+    rf"(?<!left on )\b(Deadlock|OutOfRange|ReplayMismatch|ConfigError(?=: .*{JOINED_OTHERWISE})): "
+    r"(?:.*?\bt=(\d+)(?: \([-\d :]+\))?\))?"
 )
 """Not as a waiting rank logs it of another. The time is that of the call."""
 _REFUSED = re.compile(rf"\bDataLost: .* give (\S+) {ACCEPT_LOSSES}")
@@ -27,6 +29,10 @@ _LONGEST_LINE, _MOST_ERRORS = 4000, 100
 _DETACHED = (
     "A rank that starts again after its detach must end well too: have it test `link.detached` "
     "after its join, and skip its gets."
+)
+_JOINED_OTHERWISE = (
+    "Its masks, cells or grids have changed. Start the job again with --remask for other masks, "
+    "or with --redecompose for other cells."
 )
 _TRACEBACK = "Traceback (most recent call last):"
 _CHAINED = re.compile(rf"(?:following exception|exception occurred):\s+{re.escape(_TRACEBACK)}")
@@ -90,19 +96,20 @@ def unreached(words: str) -> set[str]:
 def exit_of(crash: Crash, output: str, is_ok: bool = False) -> Exit:
     """What the policy needs to know of it."""
     last_line = _OF_SLURM.sub("", crash.words).strip().rpartition("\n")[2]
+    errors = _own_errors(crash, output)[-_MOST_ERRORS:]
     return Exit(
         status=crash.status,
         is_ok=is_ok,
         what=crash.what,
         last_line=re.sub(r"\d+", "", last_line)[-_LONGEST_LINE:],
         complaint=crash.complaint[:_LONGEST_LINE],
-        errors=_own_errors(crash, output)[-_MOST_ERRORS:],
+        errors=errors,
         is_from_outside=crash.killer in _FROM_OUTSIDE,
         lacks_steps="DataLost: " in crash.words,
         refused=next(reversed(_REFUSED.findall(crash.words)), ""),
         is_unlaunched=crash.was_not_launched,
         unreached=sorted(unreached(crash.words)),
-        advice=crash.advice,
+        advice=_JOINED_OTHERWISE if "ConfigError" in dict(errors) else crash.advice,
     )
 
 

@@ -1,5 +1,6 @@
 """What the next job will do with an edited run file, for `gridlink check --dir`."""
 
+import re
 from collections.abc import Iterator
 
 from gridlink.config.coupling import Coupling, inputs_of
@@ -17,6 +18,9 @@ from gridlink.folder.stored_run import StoredRun
 from gridlink.launch.resume import resumed
 from gridlink.wire.folder import RunFolder
 
+_END_OF_OUTPUT = re.compile(r"components\.[^.]+\.outputs\.[^.]+\.end ")
+"""Each output has a copy of `run.end`, which is no key of the run file."""
+
 
 def preview(run: RunSpec, folder: RunFolder, remask: bool = False) -> Iterator[str]:
     """It changes nothing. Raises `ConfigError` if the job would be refused."""
@@ -29,6 +33,7 @@ def preview(run: RunSpec, folder: RunFolder, remask: bool = False) -> Iterator[s
         refuse_earlier_carryovers(run, folder)
         settled = with_first_strays(stored, run, folder)
     settings, edits = differences(stored, with_settings(settled, run)), other_edits(settled, run)
+    settings = [change for change in settings if not _END_OF_OUTPUT.match(change)]
     edits += map_digests.in_words(map_digests.rewritten(run, folder))
     edits += ["masks may change"] * remask
     if not (settings or edits):
