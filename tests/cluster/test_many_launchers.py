@@ -122,3 +122,11 @@ def test_a_large_start_is_answered_in_many_short_turns(monkeypatch):
     sent = count_by_turn(monkeypatch, scale_coordinator.Broker, "send")
     started(8, ranks=1500)
     assert sent.total() > 12_000 and max(sent.values()) <= 100
+
+
+def test_the_launchers_that_a_resumed_run_has_held_are_answered_in_many_turns(monkeypatch):
+    world, _ = started(40, ranks=10)
+    monkeypatch.setattr(walks, "ITEMS_A_TURN", 100)
+    decided = count_by_turn(monkeypatch, table, "decide")
+    scale_coordinator.job(world._options, dict(world.keys), "resumed")
+    assert decided.total() >= 40 and max(decided.values()) <= 3
