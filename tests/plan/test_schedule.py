@@ -87,7 +87,7 @@ def test_worst_storage_bounds_what_is_really_kept():
         {"out": mean.output}, exchange.a.footprints["s0"].piece_bytes, [instant, mean]
     )
     assert kept <= worst < 1.01 * kept
-    assert reads_kept(structs.replace(instant, checkpoint_every=10)) == 31
+    assert reads_kept(structs.replace(instant, checkpoint_every=10)) == 32
 
 
 SMALL = Exchange(

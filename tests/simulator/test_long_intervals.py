@@ -11,7 +11,17 @@ from gridlink.broker.storage.shard_store import ShardStore
 from tests.simulator import faults
 from tests.simulator.clock import Breach, sleep
 from tests.simulator.scenario import Geometry
-from tests.simulator.scripting import AIR, HOME, after, expect, far_holder, one_way, play
+from tests.simulator.scripting import (
+    AIR,
+    HOME,
+    OCEAN,
+    after,
+    expect,
+    far_holder,
+    one_way,
+    play,
+    waiting_in_mpi,
+)
 
 INTERVAL = 20
 _PIECE = 8 * 9 * 2000
@@ -36,6 +46,18 @@ def test_storage_follows_the_plan_with_a_checkpoint_overdue_and_both_holders_rep
         air.resume()
 
     play(_hoarding(**run), story)
+
+
+@pytest.mark.parametrize("reads", [{"lag": 1}, {"every": 2, "reduce": "mean"}], ids=str)
+def test_storage_follows_the_plan_while_a_reader_rests_just_after_its_checkpoint(reads):
+    """The checkpoint gives the producer credit at once, while the last reads are still kept."""
+
+    def story(world):
+        with waiting_in_mpi(world, AIR, "checkpoint", 8):
+            after(world, OCEAN, "put", 8 + 3 * 4)
+
+    air = {"checkpoint_every": 4, "max_behind": 30, "delivery": "bundled"} | reads
+    play(one_way(air=air, archive={"max_behind": 30}, steps=30, pace=0.02), story)
 
 
 def test_a_disk_that_gives_nothing_back_is_found(monkeypatch):

@@ -70,8 +70,8 @@ def reads_kept(coupling: Coupling, interval: Interval = 0) -> int:
     """The most reads that are held at once. `interval` is the producer's `checkpoint_every`."""
     read = (coupling := coupling.at_longest()).input
     unread = count_due(read.every, 0, coupling.held_after_close(0, 0, longest(interval)) + read.lag)
-    # Without checkpoints, the last one read is kept until the next is asked for.
-    return unread + (not coupling.rereads) + bool(read.read_every)
+    # The last one read is kept until the next is asked for, even if a checkpoint came between.
+    return unread + 1 + bool(read.read_every)
 
 
 def storage_advice(run: RunSpec, most: float) -> str:
