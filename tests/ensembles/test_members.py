@@ -1,6 +1,8 @@
 """What a single component gets from all members, and what it puts for each."""
 
 import pickle
+import sys
+from itertools import count
 
 import numpy as np
 import pytest
@@ -12,6 +14,7 @@ from gridlink.errors import ReplayMismatch
 from tests.harness import PATIENCE, gridlink_command
 from tests.support.browser import browser, expect, figures, page, start_viewer, visit  # noqa: F401
 from tests.support.compiling import build
+from tests.support.interrupts import call_in_python
 from tests.support.stories import GRID, globe
 
 RUN = """
@@ -146,6 +149,49 @@ def test_a_put_that_is_broken_off_between_members_is_made_again(links, monkeypat
     single.put("push", 0, {"y": Y})
     for ocean in oceans:
         assert_close(ocean.get("push", 0)["y"], Y[ocean.member], 1e-14)
+
+
+@pytest.mark.parametrize("wait", [True, False])
+@pytest.mark.parametrize("native", [True, False], ids=["native", "in Python"])
+def test_a_put_that_is_interrupted_at_any_of_its_own_points_is_made_again(story, native, wait):
+    text = RUN.replace(", valid = [0, 1000]", "")
+    run = story(text.replace('"filter.push"', '{ from = "filter.push", max_behind = 1000 }'))
+    single, oceans = run.link("filter"), [run.link(f"ocean@{member}") for member in range(3)]
+    if not native:
+        call_in_python(single)
+    times = count(0, 10)
+
+    def put_and_read(t):
+        single.put("push", t, {"y": Y + t})
+        for ocean in oceans:
+            assert_close(ocean.get("push", t)["y"], Y[ocean.member] + t, 1e-14)
+
+    def is_interrupted(point, t):
+        """Handlers run as a function begins, and after a call to C."""
+        points = count()
+
+        def hook(frame, event, _):
+            caller = frame.f_back if event == "call" else frame
+            is_own = caller.f_code.co_name == "_put_for_members" and event in ("call", "c_return")
+            if is_own and next(points) == point:
+                raise KeyboardInterrupt
+
+        sys.setprofile(hook)
+        try:
+            single.put("push", t, {"y": Y + t}, wait=wait)
+        except KeyboardInterrupt:
+            return True
+        finally:
+            sys.setprofile(None)
+        return False
+
+    for point in count():
+        put_and_read(next(times))
+        put_and_read(next(times))
+        if not is_interrupted(point, t := next(times)):
+            break
+        put_and_read(t)
+    assert point > 6 and bool(single._native_calls[0]) == native
 
 
 COMPILED = """
