@@ -2,7 +2,7 @@
 
 It needs root, `ip`, `nft`, `nsenter` and `etcd`. The words after the number of machines go to
 `benchmarks.scale`, but for `--dir` and `--token-file`. With `demo --lose K`, machine K is cut off
-and killed some steps after it says that it may be.
+and killed some steps after it says that it may be. `--loss` chooses another way to lose it.
 """
 
 import argparse
@@ -23,9 +23,26 @@ from gridlink.util.durable import write_whole
 from tests.chaos.network import Network, address, leave_host_network
 
 _BEFORE_THE_LOSS = 15.0
+LOSSES = {
+    "silent": "it is cut off and killed",
+    "killed": "its processes are killed, and its kernel closes their connections",
+    "given-up": "it is silent, and `drain --lost` says so at once, as a scheduler might",
+}
+_GIVE_UP = """
+import sys, time
+from gridlink.client import admin
+from gridlink.errors import ConfigError
+from gridlink.wire.folder import RunFolder
+
+while True:
+    try:
+        sys.exit(admin.drain(RunFolder(sys.argv[1]), sys.argv[2], lost=True))
+    except ConfigError:  # The coordinator has yet to miss it.
+        time.sleep(0.1)
+"""
 
 
-def measure(root: Path, count: int, words: list[str], gbit: float) -> int:
+def measure(root: Path, count: int, words: list[str], gbit: float, loss: str = "silent") -> int:
     machines = range(count)
     network = Network([f"m{machine}" for machine in machines])
     for machine in machines if gbit else ():
@@ -52,8 +69,13 @@ def measure(root: Path, count: int, words: list[str], gbit: float) -> int:
     try:
         if victim is not None and (said := processes[victim].stdout) and said.readline():
             time.sleep(_BEFORE_THE_LOSS)
-            network.cut([(victim, k) for k in machines] + [(k, victim) for k in machines])
+            if loss != "killed":
+                network.cut([(victim, k) for k in machines] + [(k, victim) for k in machines])
             _kill(processes[victim])
+            if loss == "given-up":
+                (run,) = (each.parent for each in root.glob("m0/*/run.json"))
+                command = [sys.executable, "-c", _GIVE_UP, str(run), f"m{victim}"]
+                subprocess.run([*network.enter(0), *command], check=True)
         return processes[-1].wait()
     finally:
         for process in processes:
@@ -73,6 +95,8 @@ def main() -> None:
     )
     parser.add_argument("--dir", type=Path, help="keep the machines' folders here")
     parser.add_argument("--gbit", type=float, default=0, help="limit each machine's link, with tc")
+    ways = "; ".join(f"{name}: {text}" for name, text in LOSSES.items())
+    parser.add_argument("--loss", choices=LOSSES, default="silent", help=ways)
     parser.add_argument("machines", type=int)
     parser.add_argument("words", nargs=argparse.REMAINDER)
     options = parser.parse_args()
@@ -81,7 +105,7 @@ def main() -> None:
     os.environ.update(ONE_THREAD)
     root = options.dir or Path(tempfile.mkdtemp(prefix="gridlink-scale-"))
     root.mkdir(parents=True, exist_ok=True)
-    if measure(root.absolute(), options.machines, options.words, options.gbit):
+    if measure(root.absolute(), options.machines, options.words, options.gbit, options.loss):
         sys.exit(f"See {root}")
     if not options.dir:
         shutil.rmtree(root)

@@ -69,8 +69,41 @@ record. So each share has its own record, and a turn looks only at that share's 
 
 A share with no news reports ten times in `lost`. With that, the supervisor's own rules had no user left: 520 lines of `supervisor.py`, `restart_policy.py`, and the request `JudgeExits` are gone.
 
-Not moved: which machine a spare replaces (`vacancies.py`), how the shares agree that the run is over, and `quorum_watch.py`. A spare has no broker until it is chosen, and a job without a quorum has no
-coordinator to decide anything. So under `--share` a silent machine is still replaced after a few seconds, whatever the restart costs, and no rank moves from a sick or slow machine.
+## The rules that need all shares
+
+Three decisions stayed outside the policy at first, since no single share's record holds their facts.
+
+| Decision | Where it was | What that cost |
+| --- | --- | --- |
+| Which machine a spare replaces | `vacancies.py`, at a spare's `OfferSpare` | A kernel that had given up on a machine counted as its death. So 4 s without a link threw away all work since the checkpoint |
+| That a lost machine ends the job | Five places in `per_machine.py` | Every launcher asked for the losses ten times in `lost`, and each answer looked at all brokers |
+| That the run is over | `Finish` from every machine, and then polls of progress, losses and status from six | A second record of what the job's record already said |
+
+`quorum_watch.py` added a question from each machine every 5 s. None of this ran in the simulator.
+
+They are now `cluster/policy/shares.py`. `judge` looks at all machines twice a second, or five times while one is absent, and each report only reads its verdict.
+A spare runs the shared loop with no tasks, and its orders may name a vacancy. A launcher looks for a coordinator only once a report has gone unanswered.
+
+| Option | Why not |
+| --- | --- |
+| Run Slurm's rows (`machines.py`) on a made-up report of all shares | They move brokers with their disks and double ranks up, which needs a shared folder. Only the wait is common, and that is one function now |
+| Judge at each report | A thousand launchers would each cost a look at a thousand machines |
+| The coordinator stops the run itself | A launcher has to keep the last status and wait for guests' last reads, as under `run`. So the orders say "over", and the seeds and first machines obey |
+| A launcher's own report shows that its machine lives | It reports through its own broker, which is what keeps a refused machine from starting ranks. Ranks' calls are used, as under Slurm |
+
+**A sick or slow machine.** The first design drained its broker, and gave the spare its name, as after a loss. But every bug of a model is tried on a spare once.
+Two such moves could leave both copies of a shard on spares' disks, and the next job, with the same commands as before, would lack them.
+So the spare takes only the ranks and starts no broker. It inherits the count of failures, or one bug would use up every spare.
+
+**A new coordinator** does not know how long the models have worked, and the cut-off machine may be the old one's. So that time is stored, in steps of a tenth
+of `lost` up to the longest wait. That is at most six writes after a checkpoint, and none without a spare.
+
+**A wrong guess.** Shares with different counts, such as 0/2 beside 2/4, seemed to have worked, and were given ten lines. The test showed that a new run had always refused them.
+
+**The price.** A machine that really is dead, and silent, now waits at least 6 s for its spare, and not 4 s.
+
+`tests/simulator/sharing.py` gives each machine and each spare the real loop. 297 seeds with one fault and a spare held, and 150 with 10 to 30 faults and none.
+Six seeds first broke the referee's rule on checkpoints. It had joined an ended life's checkpoint with a new life's, which one launcher for all ranks never shows.
 
 ## Stragglers
 

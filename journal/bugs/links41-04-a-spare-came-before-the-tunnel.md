@@ -16,4 +16,6 @@ as before. So with that set well below its default, the spare may still come fir
 
 **Test.** `test_a_machine_that_only_the_coordinator_misses_has_time_to_dig_its_tunnel`, in tests/simulator/test_spares.py, seen to fail without the fix.
 The tester's script held in four runs of four.
-What is left is the first expected failure in tests/known_issues/test_links_to_the_coordinator.py. It is the same story in the simulator, with `timeouts.lost` at 30 s.
+
+**Since.** The kernel's word was dropped altogether, since it also fires for a link that is down for 8 s ([one policy](../one-policy.md#the-rules-that-need-all-shares)).
+A silent machine is now waited for at least 6 s, or 0.6 of `timeouts.lost` if that is less. The story with `timeouts.lost` at 30 s holds for 16 seeds, and is part of that test.

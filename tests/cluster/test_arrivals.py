@@ -59,7 +59,7 @@ def test_no_second_spare_is_called_while_a_broker_s_next_life_is_being_let_in():
     brokers = no_brokers()
     arrive(brokers, range(3), of=3)
     brokers.closed(brokers.by_name["b2"].peer)
-    assert brokers.vacancy(1, 1, 0, bool).name == "b2"
+    assert not brokers.is_at_hand(brokers.known["b2"])
     card = BrokerInfo(name="b2", life=9, address="", machine="m2", share="2/3")
     brokers.enlist(Mock(), m.RegisterBroker(card, {}, Health(), ""), 1)
-    assert brokers.vacancy(2, 1, 0, bool) is None
+    assert brokers.is_at_hand(brokers.known["b2"])

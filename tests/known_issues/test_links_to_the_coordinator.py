@@ -1,34 +1,8 @@
 """One link to the coordinator is down, and every machine is sound."""
 
 from gridlink.cluster.membership import TICK
-from gridlink.wire.sockets import SILENCE
-from tests.simulator import faults
-from tests.simulator.scripting import OCEAN, after, one_way
-from tests.simulator.world import World
 from tests.support.etcd.coordinator import Cluster
-from tests.support.simulator.coordinator import SEEDS, leader
-from tests.support.simulator.spares import _machines_have_shares, stand_by  # noqa: F401
 from tests.support.verdict import open_bug, promised
-
-
-@open_bug("links41/04")
-def test_no_spare_comes_before_the_tunnel_though_machines_are_soon_taken_for_lost():
-    """It is a race, which about half of the seeds lose."""
-    replaced = []
-
-    def story(world):
-        world.start()
-        after(world, OCEAN, "put", 3)
-        boss = leader(world)
-        pairs = ({h.name for h in each.holders} for each in world.placements().values())
-        (name,) = next(pair - {boss} for pair in pairs if boss in pair and pair - {*SEEDS})
-        faults.partition(world, [world.machine(name)], [world.machine(boss)], 12)
-        replaced.extend(stand_by(world, 1, SILENCE + 5))
-        world.finish()
-
-    for seed in range(16):
-        World(one_way(steps=150, pace=0.3, run={"lost": 30.0, "stalled": 600.0}), seed).play(story)
-        promised(not replaced, f"a spare has replaced {replaced}")
 
 
 @open_bug("links41/03")

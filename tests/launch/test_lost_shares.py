@@ -2,25 +2,28 @@
 
 import os
 import signal
-from contextlib import nullcontext
 from itertools import product
-from unittest.mock import Mock
 
 import psutil
 import pytest
 
 from gridlink.client import admin
-from gridlink.launch.per_machine import PerMachineLauncher
 from gridlink.launch.strays import send
-from gridlink.util.machine_lost import MachineLost
-from gridlink.wire.folder import BrokerInfo, RunFolder
-from gridlink.wire.messages import Absence
+from gridlink.wire.folder import RunFolder
 from tests import harness
 from tests.harness import PATIENCE, cli, results, wait_until
 from tests.support.etcd.seeds import etcd_or_skip
 from tests.support.etcd.voters import voters
 from tests.support.launch.lagging import LAGGING, only_the_viewer_is_left
-from tests.support.launch.runs import EVERY_STEP, STEPS, coupled, free_seeds, reads, start_machine
+from tests.support.launch.runs import (
+    EVERY_STEP,
+    MODEL,
+    STEPS,
+    coupled,
+    free_seeds,
+    reads,
+    start_machine,
+)
 
 UNPROMOTED_ONCE_TOLD = """
 import os, sys
@@ -172,14 +175,53 @@ def test_down_does_not_end_ranks_that_have_all_closed(start):
     assert (run.path / "written").exists()
 
 
-@pytest.mark.parametrize("quorum", [True, False])
-def test_no_spare_is_blamed_for_what_a_coordinator_without_a_quorum_cannot_do(monkeypatch, quorum):
-    card = BrokerInfo(name="m1", life=1, address="", machine="m1", share="1/3")
-    absence = Absence(card=card, seconds=60, drained=False, needed=True, awaited=False)
-    losses = Mock(absent=[absence], quorum=quorum, reached=0)
-    monkeypatch.setattr("gridlink.client.admin.losses", lambda *_: losses)
-    monkeypatch.setattr("gridlink.client.admin.status", Mock())
-    launcher = Mock(PerMachineLauncher, run=Mock(lost=60), folder=None, reached=0, _weighed=None)
-    launcher._with_absent_ranks.return_value = "m1"
-    with pytest.raises(MachineLost, match="no spare") if quorum else nullcontext():
-        assert PerMachineLauncher.losses(launcher, 1) is losses
+@pytest.fixture
+def moved(start):
+    """The atmosphere's rank 1 keeps crashing on m3 after step 6, and has begun again on m4."""
+    command = f"{MODEL} atmosphere {STEPS}"
+    check = "case $GRIDLINK_RUN in */disk3) [ -e sick ] && exit 3;; esac"
+    text = coupled(True).replace(command, f"{check}; exec {command}")
+    run, seeds, machines = start(text, [*shares(4), "spare"])
+    at_step_6(run), wait_until(lambda: "Standing by" in machines[4].output)
+    for name in "sick", "crash-atmosphere-1-7", "hold-ocean-10":
+        (run.path / name).touch()
+    (run.path / "hold-ocean-6").unlink()
+    wait_until(lambda: "atmosphere 1 begins at 4" in machines[4].output or not machines[3].alive)
+    assert "Ranks keep failing on m3. A spare takes its ranks." in machines[3].output
+    return run, seeds, machines
+
+
+def test_a_sick_machines_ranks_move_to_a_spare(moved):
+    run, _, machines = moved
+    (run.path / "hold-ocean-10").unlink()
+    results(machines)
+    assert reads(run, "atmosphere", 1)[-8:] == EVERY_STEP[4:]
+    assert reads(run, "ocean", 1) == EVERY_STEP
+
+
+def test_the_next_job_needs_no_disk_of_that_spare(moved):
+    run, seeds, machines = moved
+    assert cli("down", "--dir", run.path / "disk0").returncode == 0
+    (run.path / "hold-ocean-10").unlink(), (run.path / "sick").unlink()
+    assert [machine.wait() for machine in machines] == [1] * 5
+    assert not RunFolder(run.path / "disk4").cards()
+    results([start_machine(run, seeds, *each) for each in enumerate(shares(4))])
+    assert reads(run, "atmosphere", 1)[-4:] == EVERY_STEP[8:]
+
+
+def test_the_loss_of_that_spare_asks_for_a_next_job(moved):
+    _, _, (*others, spare) = moved
+    spare.destroy()
+    assert [machine.wait() for machine in others] == [75] * 4, others[0].output
+    assert all("The run failed on machine m4, which is lost" in each.output for each in others)
+
+
+def test_a_bug_that_follows_its_rank_to_a_spare_ends_the_run_on_all_machines(start):
+    command = f"{MODEL} atmosphere {STEPS}"
+    bug = "[ $GRIDLINK_RANK = 1 ] && { until [ -e go ]; do sleep 0.1; done; exit 3; }"
+    text = coupled(True).replace(command, f"{bug}; exec {command}")
+    run, _, machines = start(text, [*shares(4), "spare", "spare"])
+    wait_until(lambda: all("Standing by" in each.output for each in machines[4:]))
+    (run.path / "go").touch()
+    assert [machine.wait() for machine in machines] == [1] * 6, machines[3].output
+    assert sum("Taking over" in each.output for each in machines) == 1

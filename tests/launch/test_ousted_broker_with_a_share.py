@@ -22,7 +22,7 @@ if "3/4" in sys.orig_argv:
     def late(self, *arguments, real=Launcher.{word}):
         "The seeds look every second."
         time.sleep(0 if self._broker_process.running else 6)
-        real(self, *arguments)
+        return real(self, *arguments)
 
     Launcher.{word} = late
 """
@@ -30,7 +30,7 @@ if "3/4" in sys.orig_argv:
 
 @pytest.mark.parametrize(
     ("fate", "late"),
-    [("replaced", ""), *(("given up", word) for word in ("", "look_for_losses", "_tell_finished"))],
+    [("replaced", ""), *(("given up", word) for word in ("", "look_for_losses", "is_over"))],
 )
 def test_its_ranks_go_on_unless_another_machine_has_their_share(start_run, tmp_path, fate, late):
     etcd_or_skip()

@@ -21,6 +21,7 @@ from tests.simulator import (
     months,
     nemesis,
     resuming,
+    sharing,
     sickness,
     together,
     tracing,
@@ -47,6 +48,7 @@ KINDS = {
     "leaving": "the models recover together, while a reader detaches and a guest reads",
     "job": "with any other kind: the brokers are in a scheduler's job, so they log their puts",
     "launched": "the coordinator's policy restarts the ranks, through a launcher",
+    "shared": "each machine has a launcher, as under --share, and one of them meets a fault",
 }
 MIX = [
     (),
@@ -77,6 +79,7 @@ def simulate(kinds, seed, trace=None):
     source = chains if "chained" in kinds else source
     source = leaving if "leaving" in kinds else source
     source = launching if "launched" in kinds else source
+    source = sharing if "shared" in kinds else source
     source = resuming if "resuming" in kinds else source
     source = unclean if "unclean" in kinds else source
     source = aborted if "aborted" in kinds else source

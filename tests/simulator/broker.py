@@ -92,6 +92,7 @@ class Broker(Process):
         where = {"address": f"{machine}:{port}", "machine": machine, "host": machine}
         where["identity"] = getattr(disk, "identity", Identity("simulated"))
         where["boot"] = disk.boot
+        where |= {"share": world.shares[name]} if name in world.shares else {}
         where["job"] = "simulated" if world.scenario.in_job else ""
         self.card = BrokerInfo(
             name=name, life=life, seed=store is not None, started=self.now(), **where

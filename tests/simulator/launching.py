@@ -45,7 +45,15 @@ def simulate(seed, trace=None, harsh=False, dense=False):
 
 
 def launched(scenario, seed=0, trace=None, spares=1, whole=(), restarts=5):
-    """Every model gets a command and checkpoints. One command starts all ranks of the `whole`."""
+    """One command starts all ranks of the `whole`."""
+    scenario.brokers += spares
+    world = unlaunched(scenario, seed, trace)
+    world.launcher = Launcher(world, whole, restarts)
+    return world
+
+
+def unlaunched(scenario, seed, trace):
+    """Every model gets a command and checkpoints. The world has yet to be given a launcher."""
     components = {
         name: replace(
             spec, command="model", checkpoint_every=spec.checkpoint_every or 3 * bool(spec.outputs)
@@ -54,10 +62,7 @@ def launched(scenario, seed=0, trace=None, spares=1, whole=(), restarts=5):
     }
     scenario.run, scenario.guest = replace(scenario.run, components=components), None
     scenario.differing = scenario.own_records = False
-    scenario.brokers += spares
-    world = (_Together if scenario.run.recovers_together else _Alone)(scenario, seed, trace)
-    world.launcher = Launcher(world, whole, restarts)
-    return world
+    return (_Together if scenario.run.recovers_together else _Alone)(scenario, seed, trace)
 
 
 class _Fallible:
@@ -250,6 +255,11 @@ class _Launched:
 
     def start_rank(self, key, differs=False):
         """Faults leave that to the launcher."""
+
+    def entitled(self, rank, error):
+        """A share's ranks may hear of their component's restart before their launcher does."""
+        is_recalled = self.shares and "this component is being restarted" in str(error)
+        return (is_recalled and self.may_restart(rank.key[0])) or super().entitled(rank, error)
 
     def may_restart(self, component):
         run, specs = self.records("run").run, self.scenario.run.components

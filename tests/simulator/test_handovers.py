@@ -103,17 +103,3 @@ def test_two_brokers_restart_while_the_third_is_cut_off_for_long():
     scenario = one_way(brokers=3, run={"lost": 6.0})
     scenario.homes = dict.fromkeys(scenario.homes, "b0")
     assert not play(scenario, story).beyond
-
-
-def test_a_machine_s_finish_is_not_taken_before_its_new_broker_has_enlisted():
-    def story(world):
-        after(world, OCEAN, "put", 2)
-        with holding(world, m.RegisterBroker) as held:
-            faults.crash_broker(world, HOME, 0.1)
-            expect(lambda: held)
-            with pytest.raises(errors.Timeout, match="not enlisted"):
-                admin.finish(world.folder, world.folder.card(HOME), {}, 5)
-        sleep(0.5)
-        admin.finish(world.folder, world.folder.card(HOME), {}, 5)
-
-    play(one_way(), story)

@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import pytest
 
-from gridlink.client import admin
 from gridlink.wire.sockets import SILENCE
 from tests.simulator import faults
 from tests.simulator.clock import sleep
@@ -18,8 +17,14 @@ from tests.simulator.scripting import (
     one_way,
     play,
 )
+from tests.simulator.world import World
 from tests.support.simulator.coordinator import SEEDS, leader
-from tests.support.simulator.spares import _machines_have_shares, off_the_seeds, stand_by  # noqa: F401
+from tests.support.simulator.spares import (
+    _machines_have_shares,  # noqa: F401
+    off_the_seeds,
+    offer,
+    stand_by,
+)
 
 
 def test_two_spares_do_not_replace_both_holders_of_a_shard_that_are_only_silent():
@@ -59,7 +64,7 @@ def test_a_machine_that_came_back_before_its_spare_can_be_replaced_again(back_fo
     def story(world):
         after(world, OCEAN, "put", 2)
         faults.pause(world, world.brokers[HOME], 10)
-        expect(lambda: admin.standby(world.folder, 7, 20), 10)
+        expect(lambda: offer(world, 7), 10)
         expect(lambda: world.brokers[HOME].running)
         sleep(back_for)
         faults.destroy_broker(world, HOME)
@@ -72,7 +77,7 @@ def test_a_broker_that_wakes_while_its_spare_starts_is_given_no_copies():
     def story(world):
         after(world, OCEAN, "put", 2)
         faults.pause(world, world.brokers[HOME], 12)
-        expect(lambda: admin.standby(world.folder, 1, 20), 11)
+        expect(lambda: offer(world, 1), 11)
         sleep(12)
         assert all(h.name != HOME for p in world.placements().values() for h in p.holders)
         expect(lambda: world.placements()[HOME].near.name == HOME)  # The spare has not come.
@@ -80,8 +85,11 @@ def test_a_broker_that_wakes_while_its_spare_starts_is_given_no_copies():
     play(one_way(), story)
 
 
-@pytest.mark.parametrize("is_dead", [False, True], ids=["cut from it", "cut from all"])
-def test_a_machine_that_only_the_coordinator_misses_has_time_to_dig_its_tunnel(is_dead):
+@pytest.mark.parametrize(
+    ("is_dead", "lost", "seed"),
+    [(False, 300.0, 0), *((False, 30.0, seed) for seed in range(16)), (True, 60.0, 0)],
+)
+def test_a_machine_that_only_the_coordinator_misses_has_time_to_dig_its_tunnel(is_dead, lost, seed):
     def story(world):
         after(world, OCEAN, "put", 3)
         boss = leader(world)
@@ -91,4 +99,9 @@ def test_a_machine_that_only_the_coordinator_misses_has_time_to_dig_its_tunnel(i
         faults.partition(world, [world.machine(name)], others[: None if is_dead else 1], 12)
         assert stand_by(world, 1, SILENCE + 5) == [name] * is_dead
 
-    play(one_way(steps=150, pace=0.3, run={"lost": 300.0, "stalled": 600.0}), story)
+    def script(world):
+        world.start()
+        story(world)
+        world.finish()
+
+    World(one_way(steps=150, pace=0.3, run={"lost": lost, "stalled": 600.0}), seed).play(script)

@@ -44,6 +44,8 @@ class World:
         self.folder = Folder(RunManifest(run=scenario.run, local=list(self.names)))
         self.referee = Referee(scenario, self._copies)
         self.keys, self.disks, self.brokers, self.ranks = {}, {}, {}, {}
+        self.shares, self.places = {}, {}
+        """By broker, its `--share`, and its machine once a spare has taken its name."""
         self.lives = []
         """Of all brokers, ended or not."""
         self.rank_lives = []
@@ -107,7 +109,7 @@ class World:
         return self
 
     def machine(self, broker):
-        return "m" if self.scenario.one_machine else f"m{broker[1:]}"
+        return "m" if self.scenario.one_machine else self.places.get(broker, f"m{broker[1:]}")
 
     def start(self):
         for name in self.names:

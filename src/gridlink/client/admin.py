@@ -80,6 +80,7 @@ def stop(
     keep_status: bool = True,
     failed: str = "",
     finished: bool = False,
+    lost: bool = False,
 ) -> None:
     """Have every broker write what it holds to disk and exit. `failed` is the machine to blame.
 
@@ -95,7 +96,7 @@ def stop(
             own = folder.manifest().run.components.keys()
             needed = own - {each.name for each in last.components if each.detached}
             cut_short |= any(r.component in needed and r.state != "closed" for r in last.ranks)
-    request, look = m.Stop(1, failed, finished, cut_short), timeout / 3
+    request, look = m.Stop(1, failed, finished, cut_short, lost), timeout / 3
     _ask(folder, request, look, via, lambda: _at_work(folder, timeout - look, via))
 
 
@@ -162,13 +163,6 @@ def recover(folder: RunFolder, timeout: float, go_back: bool = False) -> None:
     _ask(folder, m.Recover(1, go_back), timeout)
 
 
-def finish(
-    folder: RunFolder, card: BrokerInfo, restarts: dict[str, int], timeout: float = 1
-) -> None:
-    """Say that this machine's processes have all exited well, after so many restarts."""
-    _ask(folder, m.Finish(1, card.name, card.life, restarts), timeout)
-
-
 def losses(folder: RunFolder, timeout: float, via: BrokerInfo | None = None) -> m.Losses:
     found: m.Losses = _ask(folder, m.GetLosses(1), timeout, via)
     return found
@@ -183,15 +177,6 @@ def supervise(
 
 def roll_back(folder: RunFolder, generation: int, timeout: float) -> None:
     _ask(folder, m.RollBack(1, generation), timeout)
-
-
-def standby(
-    folder: RunFolder, spare: int, timeout: float, unused: bool = False
-) -> m.SpareAssignment | None:
-    """The lost machine that this spare is to replace, if there is one. See `OfferSpare`."""
-    offer = m.OfferSpare(1, spare, unused)
-    reply = _ask(folder, offer, timeout)
-    return reply if isinstance(reply, m.SpareAssignment) else None
 
 
 def await_end(folder: RunFolder, seed: str, asker: int, timeout: float, life: int = 0) -> m.Ended:
@@ -528,8 +513,6 @@ def _ask(
     patience = _SECOND_OPINION
     if isinstance(request, m.GetStatus):  # Each copy may cost a survey of its own.
         patience *= _size(locator.manifest)
-    elif isinstance(request, m.OfferSpare):  # Its answer may be held for a second.
-        patience += 1
     with calling(folder) as caller:
         waiting = True
         while waiting:

@@ -9,7 +9,6 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import combinations
-from math import inf
 
 from msgspec import Struct
 
@@ -34,8 +33,6 @@ _QUIET_BEATS, _BEATS_A_SECOND = 20, 200
 _USUAL_BEAT = 5
 _GRACE_TICKS = 30
 """For brokers that nobody suspects to find a new coordinator in."""
-_TUNNEL_TICKS = 30
-"""For a broker that only the coordinator's own machine misses to come by way of another seed."""
 _QUARREL_TICKS = 15
 _ESTRANGED_TICKS = 150
 FEW = 16
@@ -63,8 +60,6 @@ class BrokerRecord(Struct):
     """Its last few lives. The present one is among them if the operator has given it up."""
     heir: int = 0
     """The spare that has been told to take its place, and may end this life at any moment."""
-    finished: dict[str, int] | None = None
-    """Once all the processes of its share have exited well, the restarts that they were of."""
     slow: Slowness = ""
     was_slow: Slowness = ""
     spells: int = 0
@@ -138,9 +133,6 @@ class Membership:
         """The shards that slow whichever broker holds them."""
         self.cramped: dict[str, int] = {}
         """The machines with no room for others' copies, and how much of it they would need."""
-        self._unreachable: dict[int, int] = {}
-        """The lives whose kernels have stopped answering a partner's, and when to believe it."""
-        self._vacant_since: dict[str, int] = {}
         self._replaced: dict[str, int | None] = {n: None for n, r in self.known.items() if r.heir}
         """The brokers that have heirs, and the tick at which each came back, if it has."""
         self._expected = 0
@@ -182,7 +174,6 @@ class Membership:
         broker = Broker(card.holder, peer, enlist.disks, enlist.health, self.ticks)
         broker.tunnelled = enlist.tunnelled
         self.by_peer[peer] = self.by_name[card.name] = broker
-        self._unreachable.pop(card.life, None)
         self.dropped_out.discard(card.life)
         self.begin_silence(card.life)
         self.changed = True
@@ -242,7 +233,6 @@ class Membership:
     def hear(self, broker: Broker) -> None:
         if broker.silent:
             self.changed = True
-            self._unreachable.pop(broker.holder.life, None)
             if len(self.known) > FEW:  # A small run has too few brokers to do without one.
                 self._probations[broker.holder.life] = self.ticks + _PROBATION_TICKS
         broker.heard, broker.probed, broker.silent = self.ticks, None, False
@@ -300,11 +290,6 @@ class Membership:
                 first = self.ticks
             self._quarrels[pair] = first, self.ticks
             self.changed |= self.ticks - first >= _QUARREL_TICKS
-
-    def unreachable(self, life: int, may_tunnel: bool) -> None:
-        if not any(broker.holder.life == life for broker in self.live()):
-            due = self.ticks + _TUNNEL_TICKS * may_tunnel
-            self._unreachable[life] = min(due, self._unreachable.get(life, due))
 
     def set_slow(self, name: str, slowness: Slowness) -> None:
         record = self.known[name]
@@ -372,15 +357,6 @@ class Membership:
         self._dead.add(life)
         self.changed = True
 
-    def finish(self, finish: m.Finish) -> bool:
-        """False if that life has yet to enlist."""
-        record = self.known.get(finish.broker)
-        if record is None or record.card.life != finish.life:
-            return False
-        record.finished = finish.restarts
-        self._records.write(f"broker/{finish.broker}", record)
-        return True
-
     def needs(self, name: str) -> str | None:
         """Why this broker cannot be drained, if it cannot."""
         if name not in self.known:
@@ -414,38 +390,31 @@ class Membership:
             )
         return None
 
-    def vacancy(
-        self, spare: int, generation: int, patience: float, replaceable: Callable[[str], bool]
-    ) -> BrokerInfo | None:
-        """A machine of this job that ran ranks and is lost. One spare gets it.
+    def of_job(self, generation: int) -> list[BrokerRecord]:
+        return [each for each in self.known.values() if each.generation >= generation]
 
-        While its kernel may still answer, its broker is given `patience` to wake or start again.
-        """
-        self._vacant_since = {
-            name: self._vacant_since.get(name, self.ticks)
-            for name, record in self.known.items()
-            if record.card.share and record.generation == generation
-            if not (record.draining or self.named(name) or record.card.life in self._arriving)
-        }
-        for name, since in self._vacant_since.items():
-            record = self.known[name]
-            is_unreachable = self.ticks >= self._unreachable.get(record.card.life, inf)
-            known = is_unreachable or self.gone(record.card.holder)
-            due = known or (self.ticks - since) * TICK >= patience
-            free = record.heir in (0, spare) or self._replaced.get(name) is not None
-            if due and free and replaceable(name):
-                self.appoint_heir(name, spare)
-                return record.card
-        return None
+    def is_at_hand(self, record: BrokerRecord) -> bool:
+        """Whether it answers, is being let in, or may not have found this coordinator yet."""
+        card = record.card
+        return (
+            bool(self.named(card.name)) or card.life in self._arriving or self.awaited(card.holder)
+        )
+
+    def why_share_is_taken(self, card: BrokerInfo, generation: int) -> str:
+        """A machine may come after a spare has been given its share under another name."""
+        for record in self.of_job(generation) if card.name not in self.known else ():
+            other = record.card
+            if card.share == other.share != "" and not record.draining and self.named(other.name):
+                return f"{other.machine} runs --share {card.share} already, as {other.name}."
+        return ""
+
+    def has_other_heir(self, name: str, spare: int) -> bool:
+        """One that was called before this broker last came back does not count."""
+        return self.known[name].heir not in (0, spare) and self._replaced.get(name) is None
 
     def appoint_heir(self, name: str, spare: int) -> None:
         self.known[name].heir, self._replaced[name] = spare, None
         self._records.write(f"broker/{name}", self.known[name])
-
-    @property
-    def has_vacancies(self) -> bool:
-        """As of the last spare's question, and whether or not they are due."""
-        return bool(self._vacant_since)
 
     def tick(self, shards: int) -> None:
         """Suspects are looked at in every tick, and all brokers ten times between heartbeats."""
@@ -488,6 +457,11 @@ class Membership:
         if FEW < self._expected > len(self.known):
             return self.expecting(self._expected, _ARRIVAL_TICKS)
         return self.expecting(0, _ARRIVAL_TICKS if len(self.known) > FEW else 0)
+
+    @property
+    def since_arrival(self) -> float:
+        """The seconds since a new life of any broker came."""
+        return 0.0 if self._arriving else (self.ticks - self._arrived_at) * TICK
 
     def expecting(self, machines: int, ticks: int) -> bool:
         """Whether one has arrived within so many ticks, or longer in a run of many machines."""

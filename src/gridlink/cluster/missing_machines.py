@@ -12,7 +12,7 @@ from gridlink.cluster.membership import Membership
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.placement import can_replace
 from gridlink.cluster.policy.facts import AbsentBroker, Losses, MissingMachine, Survey
-from gridlink.cluster.vacancies import Vacancies
+from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.job import JobRecord, Report
 from gridlink.wire.records import Placement
@@ -22,8 +22,8 @@ from gridlink.wire.sockets import SILENCE
 class MissingMachines:
     """All its times are by the policy's clock, so a stall of the records convicts nobody."""
 
-    def __init__(self, view: ClusterMetadata, brokers: Membership, vacancies: Vacancies) -> None:
-        self._view, self._brokers, self._vacancies = view, brokers, vacancies
+    def __init__(self, view: ClusterMetadata, brokers: Membership) -> None:
+        self._view, self._brokers = view, brokers
         self._looked_at: float | None = None
         self._returned_at = -inf
         self._absent_since: dict[int, float] = {}
@@ -32,6 +32,31 @@ class MissingMachines:
         """How far each life of a rank had come at the last survey, by its host first."""
         self._work_began: dict[str, tuple[object, float]] = {}
         """By component, where a restart would begin, and since when it has been so."""
+
+    def absences(self) -> list[m.Absence]:
+        """Only of brokers that have served since the last cold start."""
+        view, brokers = self._view, self._brokers
+        records = [r for r in brokers.of_job(view.run.generation) if not brokers.named(r.card.name)]
+        if view.run.waking or not records:
+            return []
+        placements = (each for each in view.placements.values() if not each.lost)
+        stuck = (p for p in placements if not (p.holders and all(map(brokers.alive, p.holders))))
+        needed = {holder.name for p in stuck for holder in (*p.keepers, *p.holders)}
+        return [
+            m.Absence(
+                card=record.card,
+                seconds=brokers.silence(record.card.life),
+                drained=record.draining and not record.given_up,
+                needed=record.card.name in needed,
+            )
+            for record in records
+        ]
+
+    def note_silences(self) -> None:
+        """No wait lasts beyond `lost`, so the note then stops changing."""
+        absent = (each for each in self.absences() if each.card.share and not each.drained)
+        lost = self._view.spec.lost
+        self._brokers.note_silences({each.card.life: min(each.seconds, lost) for each in absent})
 
     def needs_survey(self, record: JobRecord) -> bool:
         """Only a survey shows whether ranks go on without their machine's broker."""
@@ -107,9 +132,7 @@ class MissingMachines:
     def _absent(
         self, report: Report, names: dict[str, str], dead: set[str], now: float, unseen: float
     ) -> list[AbsentBroker]:
-        absences = [
-            e for e in self._vacancies.absences() if e.card.share in names and not e.drained
-        ]
+        absences = [e for e in self.absences() if e.card.share in names and not e.drained]
         self._absent_since = {
             each.card.life: self._absent_since.get(each.card.life, now - min(each.seconds, unseen))
             for each in absences

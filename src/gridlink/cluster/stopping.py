@@ -76,13 +76,11 @@ class Stopping:
         """The brokers that are known to have heard of the stop."""
         self._saved_before = view.run.saved_in
         """The last generation whose stop an earlier coordinator completed."""
-        self.over = self._lost = self._has_lingered = False
+        self.over = self._has_lingered = False
         self.failure: Failure | None = None
 
-    def begin(self, request: m.Stop, machine: str) -> None:
-        """A `machine` blames another only if that is lost."""
+    def begin(self, request: m.Stop) -> None:
         if self.request is None:
-            self._lost = request.failed not in ("", machine)
             self.request, self._began = request, self._brokers.ticks
         self._brokers.changed = True
 
@@ -119,7 +117,7 @@ class Stopping:
             return
         request = self.request
         run = replace(view.run, stopping=True, failed=request.failed, finished=request.finished)
-        self._publish("run", replace(run, cut_short=request.cut_short, lost=self._lost, job=None))
+        self._publish("run", replace(run, cut_short=request.cut_short, lost=request.lost, job=None))
         brokers.changed = True
 
     def _record_unsaved(self) -> None:

@@ -24,11 +24,13 @@ from gridlink.cluster.policy.facts import Facts, Rank, Survey
 from gridlink.cluster.policy.turn import Act, GiveUp, Replace
 from gridlink.cluster.rank_registry import RankRegistry, refusal
 from gridlink.cluster.resuming import resumed
+from gridlink.cluster.share_supervision import ShareSupervision
 from gridlink.cluster.walks import Walk
 from gridlink.cluster.write_batcher import WriteBatcher
 from gridlink.wire import messages as m
 from gridlink.wire.job import (
     FAILED,
+    SPARE,
     JobRecord,
     Orders,
     Outcome,
@@ -37,7 +39,7 @@ from gridlink.wire.job import (
     TaskKey,
     TaskRecord,
 )
-from gridlink.wire.records import REWINDS, STOPPED, RunRecord
+from gridlink.wire.records import STOPPED, RunRecord
 from gridlink.wire.status import Status
 
 _KEY = "job"
@@ -87,6 +89,9 @@ class JobSupervision:
         self._surveyed: deque[Callable[[], None]] = deque()
         """The turns whose survey has come, and that wait for a later tick."""
         self._turns_left = _TURNS_A_TICK
+        self._shares = ShareSupervision(view, brokers, records, collector, lambda: self._now)
+        for record in loaded:
+            self._shares.load(record)
         collector.mind_roots = self._mind_roots
 
     def tick(self) -> None:
@@ -95,6 +100,7 @@ class JobSupervision:
         self._commit = self._records.busy_since, ticks + 1 if is_same else 0
         if self._commit[1] < _STALL_TICKS and not self._view.run.waking:
             self._now += TICK
+            self._shares.tick()
         self._turns_left = _TURNS_A_TICK
         self._take_surveyed_turns()
 
@@ -106,16 +112,36 @@ class JobSupervision:
     def begins_job(self, request: m.Supervise) -> bool:
         """Records that lack what the launcher has been told are as good as none."""
         known = self._launchers.get(request.report.terms.share)
+        if request.report.terms.share == SPARE or self._is_relieved(request):
+            return False
         return (
             not known
             or known.record.id != request.report.job
             or known.record.version < request.version
         )
 
+    def _is_relieved(self, request: m.Supervise) -> bool:
+        """Whether a spare runs this launcher's ranks now, and has left its broker alone."""
+        report, known = request.report, self._launchers.get(request.report.terms.share)
+        if not (known and report.terms.share and request.version) or known.record.id == report.job:
+            return False
+        terms = known.record.terms
+        is_kept = not terms.has_broker and terms.command == report.terms.command
+        return is_kept or not report.terms.has_broker
+
+    def hear_spare(self, request: m.Supervise, send: Send) -> None:
+        orders = Orders(version=0, vacancy=self._shares.place(request.report))
+        self._records.after(partial(send, m.SuperviseReply(request.ticket, orders)))
+
+    def explain(self, status: Status) -> Status:
+        for broker in status.brokers:
+            broker.unfinished = self._shares.is_unfinished(broker.name)
+        return status
+
     def hear(self, request: m.Supervise, send: Send) -> None:
         if not self._fits(request.report):
             return send(refusal(request, "This launcher's tasks are not those of the run."))
-        if self.begins_job(request):
+        if self.begins_job(request) or self._is_relieved(request):
             return self._take_turn(request, send, None)
         record = self._launchers[request.report.terms.share].record
         if not self._needs_survey(record, request):
@@ -180,12 +206,20 @@ class JobSupervision:
             return self._records.after(partial(send, m.Failed(request.ticket, STOPPED)))
         if run.waking:  # It has begun to since the request came, and the launcher will ask again.
             return None
+        if self._is_relieved(request):
+            orders = Orders(version=request.version, is_settled=True, is_done=True)
+            orders.is_over, orders.outcome = (
+                self._shares.verdict.is_over,
+                self._shares.verdict.outcome,
+            )
+            return self._records.after(partial(send, m.SuperviseReply(request.ticket, orders)))
         if share and known and request.version and known.record.id != report.job:
             return send(refusal(request, f"Another machine has taken over --share {share}."))
         if known and not self.begins_job(request):
             before = msgpack.encode(known.record)
         else:
-            known = self._launchers[share] = _Launcher(table.first_record(report), 0, self._now)
+            first = table.first_record(report, known.record if known else None)
+            known = self._launchers[share] = _Launcher(first, 0, self._now)
             known.record.version, known.record.said_count = request.version, request.said_count
         if request.number < known.heard:
             return None
@@ -200,6 +234,7 @@ class JobSupervision:
         if msgpack.encode(record) != before:
             record.version, record.heard, record.now = record.version + 1, known.heard, self._now
             self._records.write(f"{_KEY}/{share}", record)
+        self._shares.note(record, report)
         orders = self._orders(record, facts, request.said_count)
         orders.is_settled &= not self._machines.needs_survey(record)
         self._records.after(partial(send, m.SuperviseReply(request.ticket, orders)))
@@ -224,6 +259,7 @@ class JobSupervision:
             is_replayable=self._generations.is_replayable,
             resumed=self._find_resumed,
             losses=self._machines.look(report, launcher.record, survey, self._now),
+            shares=self._shares.verdict,
             stragglers={
                 key: each
                 for key, each in self._collector.stragglers.found.items()
@@ -268,7 +304,6 @@ class JobSupervision:
         absent = {broker.card.life for broker in losses.absent}
         return Orders(
             version=record.version,
-            restarts=record.restarts | {REWINDS: record.history},
             tasks=[replace(task) for task in record.tasks],
             heirs=dict(record.heirs),
             broker_moves=[move for move in record.broker_moves.values() if move.life in absent],
@@ -282,6 +317,7 @@ class JobSupervision:
             said_count=record.said_count,
             is_settled=not (_has_pending(record) or any(map(facts.exit, record.tasks))),
             is_done=table.is_done(record, facts),
+            is_over=self._shares.verdict.is_over,
             outcome=record.outcome,
             reached=reached(self._view, self._brokers),
         )

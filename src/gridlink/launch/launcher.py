@@ -31,7 +31,8 @@ from gridlink.wire.job import Machine, Orders, TaskKey, TaskRecord
 log = logging.getLogger(__name__)
 
 MAX_DEATHS_A_MINUTE = 10
-_HERE = "this machine"
+Headless = Callable[[Callable[[], bool]], float]
+"""As `Loop.seconds_headless`."""
 
 
 class Launcher(ABC):
@@ -43,7 +44,10 @@ class Launcher(ABC):
     """Whether it has all of the run's tasks, and not one machine's share."""
     needs_commands = True
     """Without any, `gridlink up` would do as well."""
-    share = ""
+    share = command = ""
+    has_broker = True
+    """These three are as in `JobTerms`."""
+    machine = "this machine"
     heir = False
     """Whether it takes over from a launcher that was lost, in the middle of a job."""
 
@@ -52,7 +56,7 @@ class Launcher(ABC):
         self.run = run
         self.folder = folder
         self.reached: int | None = None
-        """As in `Losses`, once a coordinator has told."""
+        """As in `Orders`, once a coordinator has told."""
         self.must_close: list[str] = []
         """As in `JobTerms`: the OASIS models. The end of an input is a crash to them."""
         self.their_end = 0
@@ -77,7 +81,7 @@ class Launcher(ABC):
         return tasks
 
     def machines(self) -> list[Machine]:
-        return [Machine(_HERE)]
+        return [Machine(self.machine)]
 
     def absent_lives(self) -> tuple[list[int], list[int]]:
         """As `Report.ended_lives` and `Report.unlocked_lives`."""
@@ -89,7 +93,7 @@ class Launcher(ABC):
 
     def homes(self, task: Task) -> list[str]:
         """The machine on which each of its ranks first starts."""
-        return [_HERE] * len(self.ranks([task])[task.component])
+        return [self.machine] * len(self.ranks([task])[task.component])
 
     def task_for(self, order: TaskRecord) -> Task:
         """The task that starts these ranks on the order's machines."""
@@ -136,11 +140,6 @@ class Launcher(ABC):
         """Go back to the latest cut, unless another launcher just has. Gives the cut."""
         return admin.rewind(self.folder, None, by_itself=True)[0]
 
-    def losses(self, timeout: float) -> m.Losses:
-        losses = admin.losses(self.folder, timeout, self._via)
-        self.reached = max(losses.reached, self.reached or 0)
-        return losses
-
     def ranks(self, tasks: Iterable[Task]) -> dict[str, list[int]]:
         ranks: dict[str, list[int]] = {}
         for task in tasks:
@@ -174,8 +173,12 @@ class Launcher(ABC):
         """Whether one of its machines may be going down, which would explain any exit."""
         return False
 
-    def await_machines(self) -> None:  # noqa: B027
-        """Return once no task would start on a missing machine. `why_leave` is called meanwhile."""
+    def report_rest(self, is_done: bool) -> float:
+        """The seconds between two reports, while all is well."""
+        return 1.0
+
+    def mind_coordinator(self, headless: Headless) -> None:  # noqa: B027
+        """Raise if the job cannot wait any longer for a coordinator."""
 
     def ask_to_end(self, lives: Collection[TaskProcess]) -> list[Task]:
         """Send SIGTERM to the ranks that a signal to their task would not reach. Gives those."""

@@ -23,6 +23,8 @@ Count = Annotated[int, Meta(ge=0, le=1 << 62)]
 """One that the coordinator adds to. Past 64 bits, its record could never be stored again."""
 
 FAILED, NEXT_JOB = 1, 75
+SPARE = "spare"
+"""The share of a launcher that has no tasks, and waits to be given some."""
 
 
 def task_name(key: TaskKey) -> str:
@@ -95,6 +97,22 @@ class Outcome(Struct, frozen=True):
     """The root cause, if that is a task's failure."""
     error: Failure | None = None
     """The root cause, if the coordinator has found it itself."""
+    lost_machine: str = ""
+    """The machine of `--share` that is the cause, if one is."""
+
+
+class Vacancy(Struct, frozen=True):
+    """A share that a spare is to take over."""
+
+    share: str
+    broker: str
+    """The name of its broker. It is empty if no broker has had that share."""
+    replaces_broker: bool = True
+    """Otherwise the spare runs only the ranks."""
+    is_unstarted: bool = False
+    """Its machine never came to this job."""
+    command: str = ""
+    """As in `JobTerms`, if the spare runs only the ranks."""
 
 
 class BrokerMove(Struct, frozen=True):
@@ -117,7 +135,13 @@ class JobTerms(Struct, frozen=True):
     share: str = ""
     """Of a launcher that has only one machine's ranks. Each share has a record of its own."""
     is_heir: bool = False
-    """It takes over from a launcher that was lost, in the middle of a job."""
+    """It takes over from another machine's launcher, in the middle of a job."""
+    command: str = ""
+    """As on the card of the share's broker. It tells this job's record from an earlier job's."""
+    has_broker: bool = True
+    """False on a spare that runs only a share's ranks."""
+    is_unused: bool = False
+    """Of a spare: its folder has been in no run."""
 
 
 class JobRecord(Struct, kw_only=True):
@@ -148,6 +172,8 @@ class JobRecord(Struct, kw_only=True):
     """The missing machines that the log has named."""
     slow: list[str] = []
     """The machines that it has called slow."""
+    vacated_at: float | None = None
+    """When a share's tasks began to leave a sick or slow machine. A spare is to start them."""
     rewind_from: int | None = None
     """The history that is to be abandoned. No task starts until it has been."""
     is_starting_over: bool = False
@@ -262,28 +288,30 @@ class Orders(Struct, kw_only=True):
     """The part of the record that one launcher has to make true."""
 
     version: int
-    restarts: dict[str, int]
-    """As in the record, and with the count of rewinds."""
-    tasks: list[TaskRecord]
-    heirs: dict[str, str]
-    broker_moves: list[BrokerMove]
+    tasks: list[TaskRecord] = []
+    heirs: dict[str, str] = {}
+    broker_moves: list[BrokerMove] = []
     """Those whose heirs have yet to serve."""
-    absent: list[BrokerInfo]
-    missing: list[str]
+    absent: list[BrokerInfo] = []
+    missing: list[str] = []
     """The machines that have no broker."""
-    ending: list[str]
+    ending: list[str] = []
     """Those whose brokers have had SIGTERM."""
-    is_rewinding: bool
+    is_rewinding: bool = False
     """The tasks that are no longer wanted are being ended for a rewind."""
-    rewind_from: int | None
+    rewind_from: int | None = None
     """The history that this launcher is to abandon now, by `admin.rewind`."""
-    said: list[tuple[int, str]]
+    said: list[tuple[int, str]] = []
     """The lines that it has yet to log."""
-    said_count: int
-    is_settled: bool
+    said_count: int = 0
+    is_settled: bool = False
     """False while the policy waits for something, so that the next report should come soon."""
-    is_done: bool
+    is_done: bool = False
     """Every task has finished or was dropped. A rewind may yet take that back."""
-    outcome: Outcome | None
-    reached: int
+    is_over: bool = False
+    """Under `--share`: so have those of all machines, and the run is to be stopped."""
+    outcome: Outcome | None = None
+    vacancy: Vacancy | None = None
+    """For a spare."""
+    reached: int = 0
     """It grows with what a next job need not repeat."""

@@ -1,20 +1,30 @@
 """Machines with shares of a job, and a spare beside them."""
 
-from functools import partial
-
 import pytest
 
 from gridlink.client import admin
-from gridlink.wire.folder import BrokerInfo
-from tests.simulator import broker, faults
+from gridlink.launch.spare import NoTasks
+from gridlink.wire import messages as m
+from tests.simulator import faults
 from tests.simulator.clock import sleep
 from tests.simulator.media import Disk
 from tests.simulator.scripting import AIR, HOME, OCEAN, after, expect, far_holder
+from tests.simulator.world import World
 
 
 @pytest.fixture(autouse=True)
 def _machines_have_shares(monkeypatch):
-    monkeypatch.setattr(broker, "BrokerInfo", partial(BrokerInfo, share="0/1"))
+    def start(world, start=World.start):
+        world.shares = {name: f"{name[1:]}/{len(world.names)}" for name in world.names}
+        start(world)
+
+    monkeypatch.setattr(World, "start", start)
+
+
+def offer(world, spare):
+    """One report of a spare. Gives what it is to take over."""
+    request = m.Supervise(1, NoTasks(spare, False).report(), 1)
+    return admin.supervise(world.folder, request, 20).vacancy
 
 
 def stand_by(world, spares, seconds):
@@ -22,7 +32,7 @@ def stand_by(world, spares, seconds):
     taken, end = {}, world.clock.now + seconds
     while world.clock.now < end and len(taken) < spares:
         for spare in sorted({*range(1, spares + 1)} - taken.keys()):
-            if vacancy := admin.standby(world.folder, spare, 20):
+            if vacancy := offer(world, spare):
                 taken[spare] = name = vacancy.broker
                 world.brokers[name].kill()
                 world.disks[name] = Disk(world.random)

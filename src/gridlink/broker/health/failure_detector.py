@@ -37,8 +37,6 @@ class FailureDetector:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._watched: dict[int, Watched] = {}
-        self._suspected: dict[Peer, int] = {}
-        """The suspects' lives, which are no partners any more when the kernel gives up on them."""
         self._ticks = 0
 
     def tick(self, partners: Iterable[Holder], ticks: int) -> bool:
@@ -63,7 +61,6 @@ class FailureDetector:
                     state.peer.send(m.Ping())
             if late >= _SUSPECT_AFTER and (late - _SUSPECT_AFTER) % 3 == 0:
                 context.tell(m.Suspect(partner.life))
-                self._suspected[state.peer] = partner.life
         self._watched = watched
         return uneasy
 
@@ -78,8 +75,6 @@ class FailureDetector:
             state.due = _SELDOM if next_in > OFTEN * TICK else OFTEN
 
     def closed(self, peer: Peer) -> None:
-        if (suspect := self._suspected.pop(peer, 0)) and peer.silent_for:
-            self._context.tell(m.Unreachable(suspect))
         for life, state in self._watched.items():
             if state.peer is peer:
                 state.due = 0

@@ -74,18 +74,14 @@ def command(
     from gridlink.errors import GridlinkError
     from gridlink.launch import broker_setup, supervisor
     from gridlink.launch.broker_config import BrokerConfig
-    from gridlink.launch.per_machine import (
-        SPARE,
-        NameTaken,
-        PerMachineLauncher,
-        parse_share,
-        stand_by,
-    )
+    from gridlink.launch.per_machine import NameTaken, PerMachineLauncher, parse_share
+    from gridlink.launch.spare import stand_by
     from gridlink.launch.supervision import chain
     from gridlink.plan.vectors_and_totals import why_no_shares
     from gridlink.util.logs import log_as_broker
     from gridlink.util.machine_lost import MachineLost
     from gridlink.wire.folder import RunFolder
+    from gridlink.wire.job import SPARE
 
     run, place = load(run_file, why_no_shares), RunFolder(folder)
     speak_of(run)
@@ -117,10 +113,13 @@ def command(
         accept_old_grids(place)
 
     def run_share() -> int:
-        own = stand_by(run, place, config, unused, length) if share == SPARE else (config, False)
-        if isinstance(own, int):
-            return supervisor.AT_CUT if own else 0
-        launcher = PerMachineLauncher(run, place, *own)
+        launcher = (
+            stand_by(run, place, config, unused, length)
+            if share == SPARE
+            else PerMachineLauncher(run, place, config, heir=False)
+        )
+        if isinstance(launcher, int):
+            return supervisor.AT_CUT if launcher else 0
         echo = None if quiet else typer.echo
         try:
             status = supervisor.run(

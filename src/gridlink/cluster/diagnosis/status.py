@@ -3,7 +3,7 @@
 from gridlink.cluster.diagnosis.cycles import call_text
 from gridlink.cluster.diagnosis.root_cause import Findings
 from gridlink.cluster.generations import awaited
-from gridlink.cluster.membership import BrokerRecord, Membership, natural_order
+from gridlink.cluster.membership import Membership, natural_order
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.cluster.resuming import resumed
@@ -31,7 +31,6 @@ def outline(view: ClusterMetadata, brokers: Membership, coordinator: str) -> Sta
     absent = set(awaited(view, brokers))
     for broker in status.brokers:
         broker.awaited = broker.name in absent
-        broker.unfinished = is_unfinished(view, brokers.known[broker.name])
     return status
 
 
@@ -103,15 +102,6 @@ def reached(view: ClusterMetadata, brokers: Membership) -> int:
     """A number that grows with what a next job need not repeat."""
     checkpoints = [record.checkpoint for record in view.checkpointing()]
     return sum(checkpoints or progress(view, brokers).unput.values())
-
-
-def is_unfinished(view: ClusterMetadata, record: BrokerRecord) -> bool:
-    """A restart that another machine has called for takes its finish back."""
-    if not record.card.share or record.generation < view.run.generation or record.given_up:
-        return False
-    if record.finished is None:
-        return True
-    return any(count > record.finished.get(name, count) for name, count in view.restarts().items())
 
 
 def _broker(brokers: Membership, name: str, coordinator: bool) -> BrokerStatus:

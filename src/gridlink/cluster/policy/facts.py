@@ -9,7 +9,7 @@ from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.outcomes import Exits, Verdict
 from gridlink.wire import messages as m
 from gridlink.wire.folder import BrokerInfo
-from gridlink.wire.job import Exit, Machine, Process, TaskKey, TaskRecord
+from gridlink.wire.job import Exit, Machine, Outcome, Process, TaskKey, TaskRecord, Vacancy
 from gridlink.wire.status import Status
 
 Rank = tuple[str, int]
@@ -79,6 +79,71 @@ class Losses:
         return machine in self.missing or machine in self.ending
 
 
+@dataclass(frozen=True, kw_only=True)
+class AbsentShare:
+    """A share of `--share` whose machine does not answer."""
+
+    vacancy: Vacancy
+    """What a spare would take over."""
+    machine: str
+    components: Collection[str]
+    silence: float
+    replay: Mapping[str, float]
+    """As in `MissingMachine`."""
+    has_come: bool
+    """Its machine has been in this job."""
+    is_dead: bool
+    """The operator has given its broker up, or there is proof that it has ended."""
+    has_hung_up: bool
+    """Its broker's connection was closed. So that process has ended, and is not merely cut off."""
+    is_compared: bool
+    """Two surveys have been taken since it went, so its ranks' calls would have shown."""
+    is_done: bool
+    is_missed: bool
+    """It has a rank that has neither closed nor been detached."""
+    called_ago: float
+    """The seconds since a spare was told to take it over."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Shares:
+    """All the machines of a job of `--share` commands."""
+
+    absent: Sequence[AbsentShare]
+    vacated: Sequence[Vacancy]
+    """The shares whose ranks have been ended, to move from a sick or slow machine."""
+    spares: int
+    since_return: float
+    """As in `Losses`."""
+    idle_for: float | None
+    """The seconds for which every share that answers has been done, if they all are."""
+    unlaunched: set[str] | None
+    """The states of the ranks that have no command. None unless a survey has just shown them."""
+    quiet_for: float
+    """The seconds for which those states have not changed."""
+    is_known_run: bool
+    """False while seeds that have lost their disks could pass for those of a new run."""
+    is_awaiting_disks: bool
+    """A shard waits for a holder to come back, as after a power cut. Its ranks are told so."""
+    is_open_to: Callable[[Vacancy, int], bool]
+    """Whether no other spare than this is on its way there."""
+    loses_nothing: Callable[[Vacancy], bool]
+    """False if a spare would end the life of a broker that has the last copy of some steps."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SharesVerdict:
+    """What `shares.judge` has last found. Each share's turn goes by it."""
+
+    outcome: Outcome | None = None
+    outcome_if_failing: Outcome | None = None
+    """For a share that has a failed task."""
+    is_suspect: bool = False
+    """A machine has been silent for so long that it may explain any task's failure."""
+    is_over: bool = False
+    has_spare: bool = False
+
+
 @dataclass(frozen=True)
 class Facts:
     now: float
@@ -96,6 +161,7 @@ class Facts:
     resumed: Callable[[], dict[str, int]]
     """Where each output goes on after an unclean end, once every shard is back."""
     losses: Losses
+    shares: SharesVerdict
     stragglers: Mapping[Rank, Straggler]
     slow_shares: Collection[str]
     """Of the machines whose brokers have been tested, and have slow processors."""

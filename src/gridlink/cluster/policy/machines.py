@@ -12,10 +12,10 @@ from gridlink.cluster.policy.turn import Replace, Turn
 from gridlink.wire import messages as m
 from gridlink.wire.job import NEXT_JOB, BrokerMove, TaskRecord
 
-_SHORTEST_WAIT, _LONGEST_WAIT = 0.1, 0.6
+_SHORTEST_WAIT, LONGEST_WAIT = 0.1, 0.6
 """Shares of `timeouts.lost`. The longest ends before partners raise `PeerLost`."""
-_LEAST_RESPITE = 20.0
-"""Seconds in which a broker that has been moved serves, if `timeouts.lost` is shorter."""
+LEAST_RESPITE = 20.0
+"""Seconds in which an heir must come, if `timeouts.lost` is shorter."""
 _LOST = "the job has lost a node"
 _MAY_LIVE = "may only be cut off, with the last copy of some steps"
 
@@ -44,7 +44,8 @@ def may_explain_failures(turn: Turn) -> bool:
     """Whether a machine's trouble may explain any task's failure. That ends by `timeouts.lost`."""
     losses = turn.facts.losses
     troubled = (*losses.missing, *losses.ending)
-    return losses.holds_up_a_shard or any(_tasks_on(turn, name) for name in troubled)
+    is_held_up = losses.holds_up_a_shard or turn.facts.shares.is_suspect
+    return is_held_up or any(_tasks_on(turn, name) for name in troubled)
 
 
 def _mind_ranks(turn: Turn, name: str, machine: MissingMachine) -> None:
@@ -83,7 +84,7 @@ def _mind_broker(turn: Turn, broker: AbsentBroker) -> None:
             heir = others[0] if len(others) > 1 else ""
         if heir:
             return _move_broker(turn, broker, heir)
-    is_starting = move and facts.now < move.at + max(turn.run.lost, _LEAST_RESPITE)
+    is_starting = move and facts.now < move.at + max(turn.run.lost, LEAST_RESPITE)
     if broker.is_needed and is_late and not is_starting:
         why = "" if _can_move(turn, broker) else f": it {_MAY_LIVE}"
         _leave(turn, f"{_LOST}, {broker.machine}, whose broker has not been replaced{why}")
@@ -100,9 +101,11 @@ def _move_broker(turn: Turn, broker: AbsentBroker, heir: str) -> None:
 
 def _has_waited(turn: Turn, silence: float, cost: float) -> bool:
     """After an outage of the network, machines return one by one. Each return counts anew."""
-    lost = turn.run.lost
-    patience = min(max(cost, _SHORTEST_WAIT * lost), _LONGEST_WAIT * lost)
-    return min(silence, turn.facts.losses.since_return) >= patience
+    return has_waited(turn.run.lost, min(silence, turn.facts.losses.since_return), cost)
+
+
+def has_waited(lost: float, silence: float, cost: float) -> bool:
+    return silence >= min(max(cost, _SHORTEST_WAIT * lost), LONGEST_WAIT * lost)
 
 
 def _cost(turn: Turn, tasks: list[TaskRecord], machine: MissingMachine) -> float:

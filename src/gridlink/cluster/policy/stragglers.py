@@ -15,8 +15,10 @@ def mind_stragglers(turn: Turn) -> None:
     record, facts = turn.record, turn.facts
     for component, by_machine in _slow_ranks(turn).items():
         # Ranks wait for each other in MPI, and that passes for computing.
-        tested = [name for name in by_machine if facts.machines[name].share in facts.slow_shares]
+        tested = [name for name in by_machine if _is_tested(turn, name)]
         if len(suspects := tested or [*by_machine]) > 1:
+            continue
+        if not tested and _is_slow_elsewhere(turn, component):
             continue
         task, rank, found = by_machine[machine := suspects[0]]
         if machine not in record.slow:
@@ -36,11 +38,24 @@ def mind_stragglers(turn: Turn) -> None:
             turn.restart(task)
 
 
+def _is_tested(turn: Turn, machine: str) -> bool:
+    terms = turn.record.terms
+    share = terms.share if terms.share and terms.has_broker else turn.facts.machines[machine].share
+    return share in turn.facts.slow_shares
+
+
+def _is_slow_elsewhere(turn: Turn, component: str) -> bool:
+    """Whether another share has a slow rank of it."""
+    own = {*turn.ranks(turn.tasks_of(component))[component]}
+    return any(name == component and rank not in own for name, rank in turn.facts.stragglers)
+
+
 def _slow_ranks(turn: Turn) -> dict[str, dict[str, tuple[TaskRecord, int, Straggler]]]:
     """By component and machine, one of those that have slowed."""
     found: dict[str, dict[str, tuple[TaskRecord, int, Straggler]]] = defaultdict(dict)
     facts = turn.facts
-    for task in turn.tasks_in("started") if facts.stragglers and len(facts.machines) > 1 else ():
+    has_several = len(facts.machines) > 1 or turn.record.terms.share
+    for task in turn.tasks_in("started") if facts.stragglers and has_several else ():
         if facts.exit(task) or facts.is_in_doubt(task):
             continue
         for rank, machine in enumerate(task.machines, task.rank or 0):

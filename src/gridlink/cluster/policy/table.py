@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection
 from itertools import groupby
 
-from gridlink.cluster.policy import exits, failures, machines, members, stragglers
+from gridlink.cluster.policy import exits, failures, machines, members, shares, stragglers
 from gridlink.cluster.policy.facts import Facts
 from gridlink.cluster.policy.turn import Act, Turn
 from gridlink.cluster.resuming import say_resumed
@@ -12,11 +12,18 @@ from gridlink.wire.job import FAILED, NEXT_JOB, ComponentTries, JobRecord, Repor
 from gridlink.wire.records import POWER_CUT
 
 
-def first_record(report: Report) -> JobRecord:
-    """If the records were lost in mid-job, the launcher's processes count as earlier starts."""
+def first_record(report: Report, earlier: JobRecord | None = None) -> JobRecord:
+    """If the records were lost in mid-job, the launcher's processes count as earlier starts.
+
+    A spare keeps the count of the failures that it was called for, or one bug would use up all.
+    """
     starts = {each.task: each.start for each in report.processes}
     tasks = [TaskRecord(*key, homes, start=starts.get(key, 0)) for key, homes in report.homes]
     tries = {task.component: ComponentTries() for task in tasks}
+    if report.terms.is_heir and earlier and earlier.vacated_at is not None:
+        tries |= earlier.tries
+        for task, old in zip(tasks, earlier.tasks, strict=False):
+            task.restarts = old.restarts
     return JobRecord(id=report.job, terms=report.terms, tasks=tasks, tries=tries)
 
 
@@ -54,6 +61,10 @@ def follow_fence(turn: Turn) -> None:
             return turn.end(FAILED, error=POWER_CUT)
         _begin_after_loss(turn, launched)
         needs_rewind = turn.run.rewinds_by_itself
+    elif not record.fence and record.terms.is_heir:
+        for name in record.tries:
+            if turn.run.components[name].checkpoint_every:
+                turn.recall(name)
     record.is_starting_over = bool(record.fence) or not record.terms.is_heir
     record.fence, record.history = run.fence, run.history
     turn.stop(record.tasks, job=record.is_starting_over)
@@ -153,7 +164,7 @@ def start_pending(turn: Turn) -> None:
     record, facts = turn.record, turn.facts
     if record.rewind_from is not None or not (record.is_starting_over or turn.has_fresh_survey):
         return
-    if facts.losses.holds_up_a_shard:
+    if facts.losses.holds_up_a_shard or facts.shares.is_suspect or record.vacated_at is not None:
         return
     pending = turn.tasks_in("pending")
     for task in pending:
@@ -175,12 +186,14 @@ RULES: tuple[Callable[[Turn], None], ...] = (
     tell_where_outputs_resume,
     follow_checkpoints,
     machines.mind_machines,
+    shares.mind_lost_shares,
     recall_misled_readers,
     members.mind_early_closes,
     failures.mind_failures,
     exits.finish_tasks,
     mind_time_limit,
     stragglers.mind_stragglers,
+    shares.vacate,
     members.drop_lost_members,
     start_pending,
 )

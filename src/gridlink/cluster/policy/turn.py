@@ -224,10 +224,19 @@ class Turn:
         return own.kind == other.kind and (own.room is None or own.room >= ranks)
 
     def can_leave(self, machine: str) -> bool:
+        if self.record.terms.share:
+            can_move = all(self.spec(task).can_restart for task in self.record.tasks)
+            ended = self.tasks_in("finished", "dropped")  # A spare would start those again.
+            can_move &= not any(self.spec(task).checkpoint_every for task in ended)
+            return self.record.vacated_at is not None or (can_move and self.facts.shares.has_spare)
         return bool(machine and (machine in self.record.heirs or self.spare_for(machine)))
 
     def avoid(self, machine: str, why: str) -> None:
         """Give the machine an heir, if there is a spare. Its ranks move at their next start."""
-        if machine and machine not in self.record.heirs and (spare := self.spare_for(machine)):
+        if self.record.terms.share:
+            if self.record.vacated_at is None and self.can_leave(machine):
+                self.record.vacated_at = self.facts.now
+                self.say(f"{why} A spare takes its ranks.")
+        elif machine and machine not in self.record.heirs and (spare := self.spare_for(machine)):
             self.record.heirs[machine] = spare
             self.say(f"{why} {spare} takes its place.")

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -12,7 +12,7 @@ from msgspec import structs
 from gridlink.client.calls import exit_note
 from gridlink.client.joining.mask_gate import open_gate
 from gridlink.config.times.periods import Interval
-from gridlink.errors import ConfigError, RunStopped, Timeout
+from gridlink.errors import RunStopped
 from gridlink.launch.crash_report import Crash, RunFailed, exit_of, failure
 from gridlink.launch.launcher import Launcher
 from gridlink.launch.strays import daemons
@@ -34,9 +34,7 @@ from gridlink.wire.job import (
 )
 from gridlink.wire.records import REWOUND, STOPPED
 
-_CLOSES_REST = _GLANCE = 1.0
-_LOOKS = 10
-"""How often in `timeouts.lost` a share asks, while all is well. There may be a thousand."""
+_CLOSES_REST = 1.0
 
 
 @dataclass
@@ -60,7 +58,13 @@ class Follower(Job):
     ) -> None:
         super().__init__(launcher, cwd, restarts, echo, repeatable, length)
         self._terms = JobTerms(
-            restarts, launcher.must_close, launcher.their_end, launcher.share, launcher.heir
+            restarts,
+            launcher.must_close,
+            launcher.their_end,
+            share=launcher.share,
+            is_heir=launcher.heir,
+            command=launcher.command,
+            has_broker=launcher.has_broker,
         )
         self._homes: list[tuple[TaskKey, list[str]]] = []
         self._starts: dict[TaskKey, _Start] = {}
@@ -69,8 +73,7 @@ class Follower(Job):
         self._finished: set[TaskKey] = set()
         self._closes: dict[str, dict[int, int]] = {}
         self._next_closes = 0.0
-        self._next_look, self._has_begun = 0.0, False
-        rest = 1.0 if launcher.starts_all else launcher.run.lost / _LOOKS
+        self._has_begun = False
         self._loop = Loop(
             self,
             launcher.folder,
@@ -78,7 +81,7 @@ class Follower(Job):
             time.monotonic,
             self._ask,
             lambda: launcher._via,
-            rest,
+            lambda: launcher.report_rest(bool(self._loop.orders and self._loop.orders.is_done)),
         )
 
     def _supervise(self) -> None:
@@ -101,8 +104,7 @@ class Follower(Job):
                 raise
             if orders := self._loop.orders:
                 self._follow(orders)
-            self._look_for_lost_shares()
-            launcher.watch()
+            self._watch()
             is_gated = is_gated and self._open_for_joined()
             if orders and orders.is_done and not self._has_work() and self._is_over():
                 return self._require_folder()
@@ -113,12 +115,10 @@ class Follower(Job):
             if launcher.starts_all and self._is_stopped():
                 return self._see_off()
 
-    def _look_for_lost_shares(self) -> None:
-        launcher = self._launcher
-        if self._lives and not launcher.starts_all and time.monotonic() > self._next_look:
-            with suppress(Timeout, RunStopped, ConfigError):
-                launcher.losses(_GLANCE)
-            self._next_look = time.monotonic() + launcher.run.lost / _LOOKS
+    def _watch(self) -> None:
+        self._launcher.watch()
+        if self._launcher.heir or self._loop.orders:  # A job's start has limits of its own.
+            self._launcher.mind_coordinator(self._loop.seconds_headless)
 
     def _follow(self, orders: Orders) -> None:
         launcher = self._launcher
@@ -138,8 +138,10 @@ class Follower(Job):
             return self._leaving(outcome.reason)
         error = RunFailed(outcome.reason)
         if cause := outcome.crash:
-            known = self._ended.get((cause.task, cause.start))
-            crash = known or _last_words(self._starts[cause.task].life)
+            crash = self._ended.get((cause.task, cause.start))
+            if not (crash or cause.task in self._starts):  # It was on another machine.
+                return RunFailed(f"{cause}. {outcome.reason}")
+            crash = crash or _last_words(self._starts[cause.task].life)
             error = failure(replace(crash, verdict=cause.what, remedy=cause.remedy), outcome.reason)
         return MachineLost(str(error)) if outcome.status == NEXT_JOB else error
 
@@ -154,8 +156,6 @@ class Follower(Job):
             self._ask(partial(self._launcher.check_past, self._patience))
             self._learn_end()
             self._has_begun = True
-        if self._processes.has_started_any and any(t.state == "pending" for t in orders.tasks):
-            self._ask(self._launcher.await_machines)
 
     def start(self, tasks: list[TaskRecord]) -> None:
         own = [self._launcher.task_for(order) for order in tasks]

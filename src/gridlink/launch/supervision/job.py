@@ -99,6 +99,10 @@ class Job(ABC):
         """Return once every task has finished."""
 
     @abstractmethod
+    def _watch(self) -> None:
+        """Look after the brokers. It may raise, to give up."""
+
+    @abstractmethod
     def _crashed_by_now(self) -> list[Task]:
         """Look for exits, and give the tasks whose crashes have not been dealt with."""
 
@@ -345,12 +349,12 @@ class Job(ABC):
     def _is_only_slow(self) -> bool:
         """Whether there is a coordinator, which may be waiting for its disk."""
         with suppress(GridlinkError):
-            return self._launcher.losses(CAUSE_PATIENCE).quorum
+            return admin.losses(self._launcher.folder, CAUSE_PATIENCE, self._launcher._via).quorum
         return False
 
     def _mind_the_run(self) -> None:
         self._heed()
-        self._launcher.watch()
+        self._watch()
         if self._launcher.folder.displacement() or self._is_stopped():
             raise STOPPED.error()
 

@@ -20,6 +20,8 @@ _LONGEST_REST = 1.0
 """Seconds between two reports that say the same."""
 _GLANCE = 1.0
 """Seconds for the answer to a report that has no news."""
+_LOOK = 5.0
+"""Seconds between two looks for a coordinator, while reports get no answer."""
 _FOR_A_SHARD = 4.0
 """Seconds for a shard's answer in a rewind's first attempt. It doubles with each further one."""
 
@@ -48,11 +50,11 @@ class Loop:
         now: Callable[[], float],
         insist: Callable[[Callable[[], Any]], Any],
         via: Callable[[], BrokerInfo | None] = lambda: None,
-        rest: float = _LONGEST_REST,
+        rest: Callable[[], float] = lambda: _LONGEST_REST,
     ) -> None:
         """`insist` repeats a question until a coordinator answers it, or raises.
 
-        `rest` is the time between two reports while all is well.
+        `rest` gives the time between two reports while all is well.
         """
         self._rest = rest
         self._runner, self._folder, self._patience = runner, folder, patience
@@ -61,6 +63,9 @@ class Loop:
         self._last: Report | None = None
         self._changed_at, self._asked_at = now(), -inf
         self.orders: Orders | None = None
+        self._unanswered_since: float | None = None
+        """When the coordinator was last looked for, if a report has had no answer since."""
+        self._headless = 0.0
 
     def turn(self) -> None:
         """Report if that is due, and obey the answer."""
@@ -77,6 +82,17 @@ class Loop:
         self._runner.obey(orders)
         if not orders.outcome:
             self._obey(orders, report)
+
+    def seconds_headless(self, has_coordinator: Callable[[], bool]) -> float:
+        """For how long no coordinator has been able to commit, as when two voters are gone.
+
+        It counts looks and not time, since the whole job may have been suspended.
+        """
+        since = self._unanswered_since
+        if since is not None and (now := self._now()) >= since + _LOOK:
+            self._unanswered_since = now
+            self._headless = 0.0 if has_coordinator() else self._headless + _LOOK
+        return 0.0 if self._unanswered_since is None else self._headless
 
     def _obey(self, orders: Orders, report: Report) -> None:
         wanted = {(each.key, each.start): each for each in orders.tasks if each.state == "started"}
@@ -102,8 +118,8 @@ class Loop:
         if report != self._last:
             self._last, self._changed_at = report, now
             return True
-        rest = min((now - self._changed_at) / 4, _LONGEST_REST)
-        return now >= self._asked_at + (self._rest if self._is_settled else rest)
+        rest = inf if self._is_settled else min((now - self._changed_at) / 4, _LONGEST_REST)
+        return now >= self._asked_at + min(rest, self._rest())
 
     @property
     def _is_settled(self) -> bool:
@@ -115,7 +131,11 @@ class Loop:
 
         def question(timeout: float = self._patience) -> Orders:
             request = m.Supervise(1, report, next(self._numbers), *known)
-            return admin.supervise(self._folder, request, timeout, self._via())
+            if self._unanswered_since is None:
+                self._unanswered_since, self._headless = self._now(), 0.0
+            orders = admin.supervise(self._folder, request, timeout, self._via())
+            self._unanswered_since = None
+            return orders
 
         if not self._is_settled or any(each.exit for each in report.processes):
             orders: Orders = self._insist(question)

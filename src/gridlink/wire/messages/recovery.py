@@ -5,12 +5,6 @@ from gridlink.wire.messages.base import Message, Reply
 from gridlink.wire.messages.requests import Request
 
 
-class Unreachable(Message):
-    """The kernel has given up on this partner's machine. A frozen or dead broker's would answer."""
-
-    life: int
-
-
 class BeginJob(Request):
     """A supervisor asks where its job ends, before it starts any rank."""
 

@@ -170,30 +170,6 @@ class DeclareRegional(Request):
     component: str
 
 
-class Finish(Request):
-    """All the processes of a machine's share have exited well, after so many restarts."""
-
-    broker: str
-    life: int
-    restarts: dict[str, int]
-
-
-class OfferSpare(Request):
-    """A spare machine asks whether it is needed. `Okay` means that it is not."""
-
-    spare: int
-    unused: bool = False
-    """Its folder has been in no run."""
-
-
-class SpareAssignment(Reply):
-    broker: str
-    """Empty if no broker has had that share."""
-    share: str
-    unstarted: bool = False
-    """The machine never came to this job."""
-
-
 class Absence(Struct, frozen=True, kw_only=True):
     """A broker of this job that does not answer."""
 
@@ -203,8 +179,6 @@ class Absence(Struct, frozen=True, kw_only=True):
     drained: bool
     needed: bool
     """Some shard stands still for want of it."""
-    awaited: bool
-    """That shard's other holder is known to have lost its copy, as in a power cut."""
 
 
 class GetLosses(Request):
@@ -218,12 +192,6 @@ class Losses(Reply):
     """Some steps are lost, and a `RollBack` would have them put again."""
     quorum: bool = True
     """False if the records take no writes, and that is no mere stall."""
-    unstarted: list[str] = []
-    """The shares whose machines have not come to this job."""
-    working: bool = False
-    """A machine that answers has not finished its share."""
-    reached: int = 0
-    """It grows with what a next job need not repeat."""
 
 
 class RollBack(Request):
@@ -278,6 +246,8 @@ class Stop(Command):
     """All the run's ranks have finished."""
     cut_short: bool = False
     """Some rank is known not to have closed."""
+    lost: bool = False
+    """The machine that has `failed` is lost."""
 
 
 class GetProgress(Request):
