@@ -15,11 +15,18 @@ T = TypeVar("T")
 _DTYPES = {np.dtype(name).str for name in ("bool", "uint8", "int32", "int64", "float64")}
 _DEFLATED = "deflated"
 _MOST_DEFLATED = 1 << 34
+_SAMPLE = 1 << 13
+"""Values. They fill twice the window in which deflating finds repeats."""
 
 
 def encode(struct: object, compact: bool = False) -> bytes:
     """`compact` takes longer, and makes far fewer bytes of what comes from regular grids."""
     return msgspec.msgpack.encode(struct, enc_hook=_deflated if compact else _from_array)
+
+
+def encode_for_link(struct: object) -> bytes:
+    """Compact, but for arrays that would take longer to deflate than the link would gain."""
+    return msgspec.msgpack.encode(struct, enc_hook=_deflated_if_worthwhile)
 
 
 def decode(buffer: bytes | memoryview | Buffer, type: type[T]) -> T:
@@ -52,6 +59,15 @@ def _deflated(value: object) -> object:
     if value.dtype.kind == "i":
         flat = np.diff(flat, prepend=flat.dtype.type(0))
     return value.dtype.str, value.shape, zlib.compress(flat.data, 1), _DEFLATED
+
+
+def _deflated_if_worthwhile(value: object) -> object:
+    """Weights between polygons hardly shrink, and deflate at only 30 MB/s."""
+    if isinstance(value, np.ndarray) and value.dtype.kind == "f" and value.size > _SAMPLE:
+        sample = value.flat[(value.size - _SAMPLE) // 2 : (value.size + _SAMPLE) // 2]
+        if 2 * len(zlib.compress(sample.data, 1)) > sample.nbytes:
+            return _from_array(value)
+    return _deflated(value)
 
 
 def _to_array(_: type, value: Any) -> object:

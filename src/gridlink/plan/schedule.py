@@ -35,6 +35,9 @@ class Route(Struct, frozen=True, eq=False, omit_defaults=True):
     def take(self, rows: NDArray[Any]) -> "Route":
         """The route of just these rows, which reads only the pieces that they need."""
         operator = self.operator.take(rows)
+        unfinished = None if self.unfinished is None else self.unfinished[rows]
+        if len(self.sizes) == 1 and len(operator.sources):  # As on every direct lane.
+            return Route([*self.producers], [*self.sizes], operator, unfinished)
         sizes = np.array(self.sizes, np.int64)
         starts = starts_of(sizes)
         piece = np.searchsorted(starts, operator.sources, "right") - 1
@@ -44,7 +47,7 @@ class Route(Struct, frozen=True, eq=False, omit_defaults=True):
             [self.producers[k] for k in np.flatnonzero(used)],
             sizes[used].tolist(),
             operator.reading(operator.sources - skipped[piece]),
-            None if self.unfinished is None else self.unfinished[rows],
+            unfinished,
         )
 
 

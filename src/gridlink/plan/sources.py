@@ -52,8 +52,16 @@ class Sources:
 
     def number(self, index: Ints) -> Ints:
         """The numbers of the cells with these global indices."""
+        known = self.cells.index
+        is_dense = len(known) and known[-1] - known[0] < len(index)
+        if is_dense:  # A table is then quicker than a search for each.
+            before = starts_of(np.bincount(known - known[0]))
 
         def numbers(batch: slice) -> Ints:
-            return self._number[np.searchsorted(self.cells.index, index[batch])]
+            if is_dense:
+                places = before.take(index[batch] - known[0], mode="clip")
+            else:
+                places = np.searchsorted(known, index[batch])
+            return np.asarray(self._number[places])
 
         return np.concatenate(in_batches(numbers, len(index)))

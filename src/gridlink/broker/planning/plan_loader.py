@@ -66,7 +66,8 @@ def load(request: PlanRequest, stored: Buffer) -> Loaded:
     tables = schedule.tables
     routes = (route for table in tables.values() for route in table.routes)
     large = sum(len(route.operator.sources) for route in routes) > 2 * tiles.SOURCES
-    encoded = {shard: Body.of(codec.encode(table, large)) for shard, table in tables.items()}
+    encode = codec.encode_for_link if large else codec.encode
+    encoded = {shard: Body.of(encode(table)) for shard, table in tables.items()}
     return Loaded(topic, schedule, tables, encoded, {})
 
 
