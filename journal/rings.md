@@ -193,5 +193,5 @@ The folders were not shared, so this says nothing about a parallel file system.
   On Lustre and GPFS, a reader's lock should make a living writer's kernel flush. An eviction discards unsynced bytes before any write fails, and counts as that machine's crash.
 - A start after an unclean end holds all of a shard's logged pieces in memory until its epoch begins, spent ones too. Which of them are needed is known only once both holders' states have been compared.
 - After one failed write, a shard syncs its puts until its next epoch, though the disk may have room again. A disk that goes on failing loses the shard, which begins that epoch.
-- One random seed, `--first 7045 --unclean --job --harsh` near 43f5a5a7, kept one mean more than the plan counts, for a reader with checkpoints that was replaying after a cut of all machines. Its cause was not found.
+- One random seed, `--first 7045 --unclean --job --harsh` near 43f5a5a7, kept one mean more than the plan counts, for a reader with checkpoints that was replaying after a cut of all machines. [It needed no fault](bugs/a-read-more-than-planned.md).
 - ThreadSanitizer has not seen the writer.

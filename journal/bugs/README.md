@@ -532,6 +532,7 @@ A note is listed once, under the feature that fits its title best. Many touch se
 - [A call failed before `lost` had passed, after its shard had moved](a-call-failed-early-after-moves.md)
 - [A frozen rank passed for dead after a short outage](a-frozen-rank-passed-for-dead-after-a-short-outage.md)
 - [A large piece passed for a silent broker](a-large-piece-passed-for-silence.md)
+- [A holder kept one read more than planned](a-read-more-than-planned.md)
 - [A shard keeps returning to a machine whose link is saturated](a-shard-keeps-returning-to-a-saturated-link.md)
 - [`DataLost` advised a restart that could not help](advice-for-a-shard-with-no-disk.md)
 - [A mask for each of 80,000 levels made brokers pass for dead](clients1-26-a-mask-for-each-level.md)

@@ -147,6 +147,21 @@ def test_no_machine_is_given_up_while_the_records_take_no_writes():
     assert job(story, spares=0).launcher.outcome.lost_machine == MACHINE
 
 
+def test_no_spare_is_blamed_for_what_could_not_be_recorded():
+    """No outcome is told during the outage anyway, so only a spare shows that none was reached."""
+
+    def story(world):
+        reach(world, 4)
+        world.is_doomed = True
+        world.trouble("an outage that outlasts the ranks' waits")
+        faults.store_outage(world, 1.5 * LOST)
+        lose(world, MACHINE)
+        expect(lambda: world.launcher.outcome or world.launcher.vacancies, 2 * LOST)
+        assert world.launcher.outcome is None
+
+    assert job(story).ranks[RANK].machine == "s0"
+
+
 def test_a_share_stays_finished_when_its_broker_starts_again():
     def story(world):
         reach(world, 4)

@@ -1,0 +1,23 @@
+# Second reading: the last changes before 0.8.0
+
+Each test was read beside its old form, by someone who had not changed it.
+
+## The coordinator's walks
+
+| Test that was changed or deleted | Verdict |
+| --- | --- |
+| A survey that gives signs of life, deleted with that mechanism | Its successor is stricter. It bounds each turn, and checks every rank of the status |
+| The hooks in `test_crowds.py` and `test_supervision.py` | As strict. Each now drives the generator that it wraps. No limit changed |
+
+The simulator's runs are too small to break a walk off. So 142 fresh harsh seeds of six kinds were run with three items to a turn. All held.
+
+## Jobs of `--share` under the policy
+
+| Test that was changed or deleted | Verdict |
+| --- | --- |
+| A machine that only the coordinator misses | Stricter: the 16 seeds of the expected failure must now hold. Without `_TO_TUNNEL` they fail |
+| The same, for a machine that is cut off from all | **Weaker, on purpose.** `lost` went from 300 to 60, since a silent machine is now waited for at least a tenth of it. `test_shares.py` bounds that wait from both sides |
+| A finish before the broker has enlisted, deleted with `Finish` | Its successor is as strict. It fails if a finish is tied to a broker's life |
+| No spare is blamed without a quorum, a mock | **Its successor was weaker.** No outcome is told while the records take no writes, so it passed with the policy's clock left running. A second test now has a spare, which must get the share after the outage. That fails without the rule |
+| A second spare while a broker is let in, and an ousted broker's late word | As strict. Only the call changed |
+| `entitled`, in worlds with shares | It allows one more error, only where that component may restart. Other worlds are unchanged |
