@@ -1,7 +1,5 @@
 """After a task's launch has failed, srun lets the other tasks run, and gives their status."""
 
-import pytest
-
 from tests.support.launch.runs import MODEL, STEPS, coupled
 from tests.support.slurm.cluster import submit  # noqa: F401
 from tests.support.slurm.failed_launches import lacking_task_4
@@ -11,16 +9,9 @@ from tests.support.verdict import open_bug, promised
 OCEAN = f"{MODEL} ocean {STEPS}"
 
 
-@pytest.mark.parametrize(
-    ("command", "log"),
-    [
-        pytest.param(OCEAN, "slurm-1.out", marks=open_bug("record4/failed-launch"), id="plain"),
-        pytest.param(
-            f"srun {OCEAN} > ocean.log 2>&1", "ocean.log", marks=open_bug("jobs51/03"), id="hidden"
-        ),
-    ],
-)
-def test_its_partners_do_not_wait_until_they_stall(start_run, submit, command, log):  # noqa: F811
+@open_bug("jobs51/03")
+def test_its_partners_do_not_wait_until_they_stall(start_run, submit):  # noqa: F811
+    command, log = f"srun {OCEAN} > ocean.log 2>&1", "ocean.log"
     one_way = coupled(True, 5).replace('inputs.partner = "atmosphere.state"', "")
     run = start_run(one_way.replace('lost = "60s"', 'stalled = "15s"'), up=False)
     (run.path / "hold-ocean-0").touch()

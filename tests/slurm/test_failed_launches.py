@@ -64,6 +64,26 @@ def test_a_step_that_lacked_a_task_has_not_finished(start_run, submit, command):
     assert re.search("RunFailed: ocean gave the status 0, but .*had not joined", output(run))
 
 
+def test_its_partners_do_not_wait_until_they_stall(start_run, submit):  # noqa: F811
+    one_way = coupled(True, 5).replace('inputs.partner = "atmosphere.state"', "")
+    run = start_run(one_way.replace('lost = "60s"', 'stalled = "15s"'), up=False)
+    (run.path / "hold-ocean-0").touch()
+    ocean = f'"{MODEL} ocean {len(EVERY_STEP)}"'
+    run.file.write_text(run.file.read_text().replace(ocean, f"{ocean}\n{lacking_task_4(run)}"))
+    submit(run, "--restarts", "0").result()
+    assert "task 4 launch failed" in output(run)
+    assert "PeerStalled" not in output(run) and "has hung" not in output(run)
+    assert "srun could not reach a node to start ocean" in output(run)
+
+
+def test_a_models_own_words_about_a_launch_restart_nothing(start_run, submit):  # noqa: F811
+    ocean, words = f"{MODEL} ocean {len(EVERY_STEP)}", "srun: error: task 1 launch failed: old"
+    chatty = f"printf '%s\\\\n' '{words}' '{words}' >&2; {ocean}"
+    submit(run := start_run(coupled(True).replace(ocean, chatty), up=False)).result()
+    assert words in output(run) and "Restarting" not in output(run)
+    assert reads(run, "ocean") == reads(run, "atmosphere") == EVERY_STEP
+
+
 def test_a_rank_that_exits_with_a_listed_status_does_not_end_its_step(start_run, submit):  # noqa: F811
     ocean = model("ocean", 2, puts=True, command="python ocean.py", ok_statuses=[99])
     run = start_run(f"run.end = 20\n{ocean}", up=False)

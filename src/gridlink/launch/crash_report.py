@@ -53,6 +53,8 @@ class Crash:
     """Why the coordinator takes it for a crash, if its status does not show one."""
     remedy: str = ""
     """What to change, if the way in which it ended was meant."""
+    unlaunched_rank: int | None = None
+    """One that srun has failed to start, for which the others were ended."""
 
     @property
     def complaint(self) -> str:
@@ -63,6 +65,8 @@ class Crash:
     @property
     def was_not_launched(self) -> bool:
         """srun has not reached the controller, or a node's slurmd, so the model is not at fault."""
+        if self.unlaunched_rank is not None:
+            return True
         return bool(NO_STEP.search(self.words) or _NO_SLURMD.search(self.words))
 
     @property

@@ -187,6 +187,10 @@ class Launcher(ABC):
     def kill_remains(self, tasks: Collection[Task]) -> None:  # noqa: B027
         """Their processes here are gone. Kill those on other machines, and wait for that."""
 
+    def unlaunched_rank(self, life: TaskProcess) -> int | None:
+        """One that was never started, though the task's command runs on."""
+        return None
+
     def first_failure(self, crash: Crash, output: str) -> Crash:
         """As the first rank to fail has ended, if the task's own status is that of another."""
         return crash

@@ -27,6 +27,7 @@ from gridlink.wire.job import TaskKey, task_name
 
 GRACE = 10.0
 """Seconds from SIGTERM to SIGKILL."""
+_FIRST_WORDS = 1 << 20
 _MOST_OUTPUT = 4 << 20
 _MPI_FOLDERS = ("OMPI_MCA_orte_tmpdir_base", "PRTE_MCA_prte_tmpdir_base")
 UNBOUND = {
@@ -144,7 +145,7 @@ class TaskProcess:
                 env=variables,
                 process_group=0,
             )
-        self._gone = False
+        self._gone, self._first_words = False, 0
 
     def _own_folder(self) -> str:
         """Two of Open MPI's launchers that start together race for one temporary folder.
@@ -183,6 +184,17 @@ class TaskProcess:
     def output(self) -> str:
         """Enough of its end to hold an error, and all that its ranks wrote as they left."""
         return tail(self.log, self._start, lines=_MOST_OUTPUT, size=_MOST_OUTPUT)
+
+    def first_words(self) -> bytes:
+        """The beginning of its output. It is empty if that has not grown since the last call."""
+        with suppress(OSError):
+            size = min(self.log.stat().st_size - self._start, _FIRST_WORDS)
+            if size > self._first_words:
+                with open(self.log, "rb") as file:
+                    file.seek(self._start)
+                    self._first_words = len(text := file.read(size))
+                return text
+        return b""
 
     def new_lines(self) -> list[str]:
         """The whole lines that it has written since the last call."""

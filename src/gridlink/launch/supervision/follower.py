@@ -219,6 +219,8 @@ class Follower(Job):
             own = self._starts[life.task.key]
             ended = self._ended[own.order.key, own.order.start] = crash or _last_words(life)
             own.exit = exit_of(ended, life.output() if crash else ended.words, is_ok=not crash)
+            if crash and (rank := crash.unlaunched_rank) is not None:
+                own.exit = structs.replace(own.exit, unreached=own.order.machines[rank : rank + 1])
             crashes += [crash] if crash else []
         self._crashes += crashes
         return crashes

@@ -46,6 +46,10 @@ class TaskProcesses:
         for task, life in list(self.running.items()):
             status, crash = life.status(), None
             is_ok = status is not None and self._spec(task).is_ok(status)
+            if status is None and (rank := self._launcher.unlaunched_rank(life)) is not None:
+                self.end([task])
+                what = f"lacks its rank {rank}, which srun has failed to launch"
+                ended.append((life, Crash(task, 1, life.last_words(), life.log, what, "", rank)))
             if status is not None and not (is_ok and self.runs_in_background(life)):
                 self.running.pop(task).kill()
                 if not is_ok:
