@@ -11,7 +11,7 @@ import xarray
 from gridlink import OutOfRange, Timeout, UsageError
 from gridlink.client.putting.output import Output
 from gridlink.errors import ReplayMismatch
-from tests.harness import PATIENCE, gridlink_command
+from tests.harness import PATIENCE, gridlink_command, wait_until
 from tests.support.browser import browser, expect, figures, page, start_viewer, visit  # noqa: F401
 from tests.support.compiling import build
 from tests.support.interrupts import call_in_python
@@ -82,6 +82,21 @@ def test_a_frame_has_a_member_axis_and_statistics_leave_out_missing_members(link
     assert dataset.member.standard_name == "realization" and "member" not in dataset.spread.dims
     total = single.get("total", 0)
     assert (total["heat"].tolist(), float(total["mean"])) == ([0, 1, 4], pytest.approx(5 / 3))
+
+
+def test_plans_read_all_members_but_the_last(links):
+    (single, oceans), times = links, count(0, 10)
+
+    def is_native():
+        before, t = single._native_calls[1], next(times)
+        for ocean in oceans:
+            put(ocean, t)
+        frame = single.get("all", t)
+        assert_close(frame["x"], X + t, 1e-15)
+        assert_close(frame["mean"], X.mean(0) + t - 273.15, 1e-14)
+        return single._native_calls[1] == before + len(oceans) - 1
+
+    wait_until(is_native, 60)
 
 
 def test_a_get_that_lacks_one_member_is_made_again_whole(links):

@@ -3,6 +3,8 @@
 import random
 import signal
 from functools import partial
+from itertools import count
+from unittest.mock import patch
 
 import pytest
 
@@ -31,14 +33,14 @@ def test_no_read_is_skipped_or_lost(story, durability, delivery):
         return parts, run.link("air", broker="b3", cells=cells)
 
     parts, air = join()
-    for count, fault in enumerate(FAULTS[: None if durability == "disk" else -1]):
+    for turn, fault in enumerate(FAULTS[: None if durability == "disk" else -1]):
         for _ in range(3):
             for part in parts:
                 put(part, t)
             put(air, t, cells=cells)
             check(air.get("all", t), t, cells)
             t += 10
-        for part in parts[: 1 + count % 2]:
+        for part in parts[: 1 + turn % 2]:
             put(part, t)
         with pytest.raises(gridlink.Timeout):
             air.get("all", t, timeout=0.5)
@@ -88,6 +90,42 @@ def test_an_interrupted_get_is_made_again_whole(story, delivery):
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, before)
+
+
+@pytest.mark.parametrize("fault", [None, "crash", "near", "far"])
+@pytest.mark.parametrize("delivery", ["direct", "bundled"])
+def test_parts_that_plans_have_read_are_held_until_the_get_returns(story, delivery, fault):
+    run, times = story(merged(delivery), brokers=4), count(0, 10)
+    parts, air = [run.link(name, broker="b1") for name in PARTS], run.link("air", broker="b3")
+    broken_off = []
+
+    def is_broken_off_after_the_native_parts():
+        before, t = air._native_calls[1], next(times)
+        for link in (*parts, air):
+            put(link, t)
+        with patch.object(air, "_general_get", side_effect=Interrupt), pytest.raises(Interrupt):
+            air.get("all", t)
+        if air._native_calls[1] == before + len(PARTS) - 1:
+            broken_off.append(t)
+        else:
+            check(air.get("all", t), t)
+        return broken_off
+
+    wait_until(is_broken_off_after_the_native_parts, 60)
+    [t] = broken_off
+    for part in parts:
+        put(part, t + 10)
+    with pytest.raises(gridlink.UsageError):
+        air.get("all", t + 10)
+    if fault in ("near", "far"):
+        run.kill_broker(run.holders("air")[fault == "near"])
+    if fault:
+        air.abort()
+        air = run.link("air", broker="b3")
+    first = air.next_time("all")
+    assert first in ((t - 10, t) if fault else (t,))
+    for each in range(first, t + 20, 10):
+        check(air.get("all", each), each)
 
 
 def test_next_time_after_a_power_cut_is_a_read_that_every_part_still_has(story):

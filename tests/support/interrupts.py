@@ -10,7 +10,7 @@ from gridlink.client.link import _links
 
 def call_in_python(link):
     """From now on, no plan makes its calls."""
-    link._put_plans = link._get_plans = {}
+    link._put_plans = link._get_plans = link._part_plans = {}
 
 
 def striking(when, handler, natively=False):

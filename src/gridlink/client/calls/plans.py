@@ -42,6 +42,8 @@ class Plans:
         self._session, self._turns, self._stopwatch = session, turns, stopwatch
         self.puts: dict[str, PutPlan] = {}
         self.gets: dict[str, GetPlan] = {}
+        self.parts: dict[str, GetPlan] = {}
+        """For the parts of merged and stacked inputs. Far is not told to expect their reads."""
         self._rank: Rank | None = None
         self._callers: Container[Connection] = ()
 
@@ -59,16 +61,26 @@ class Plans:
 
     def follow_get(self, input: str, flow: Input, forms: OutForms, last: Frame) -> None:
         """Plan the reads after the one that has just given this frame, if they are usual."""
-        if not ((plan := self.gets.get(input)) and plan.is_current()):
+        self._follow(self.gets, input, flow, forms, last)
+
+    def follow_part(self, part: Input, forms: OutForms, last: Frame) -> None:
+        """As `follow_get`."""
+        self._follow(self.parts, part.coupling.name, part, forms, last)
+
+    def _follow(
+        self, plans: dict[str, GetPlan], name: str, flow: Input, forms: OutForms, last: Frame
+    ) -> None:
+        if not ((plan := plans.get(name)) and plan.is_current()):
             if plan:
-                self.gets.pop(input).time = -1
+                plans.pop(name).time = -1
             if flow.is_usual and GetPlan.can_serve(flow) and (rank := self._attached_rank()):
-                self.gets[input] = GetPlan(rank, self._turns, self._stopwatch, flow, forms, last)
+                plans[name] = GetPlan(rank, self._turns, self._stopwatch, flow, forms, last)
 
     def forget(self) -> None:
         """Until Python has served each flow again. The plans must have been revoked."""
         self.puts.clear()
         self.gets.clear()
+        self.parts.clear()
         if self._rank:  # Each of those refers to it.
             self._rank.gets = ()
         self._rank = None
@@ -81,7 +93,7 @@ class Plans:
 
     def grant(self) -> None:
         session, rank = self._session, self._rank
-        if rank is None or rank.is_granted or not (self.puts or self.gets):
+        if rank is None or rank.is_granted or not (self.puts or self.gets or self.parts):
             return
         if session.segment is not rank.segment:
             return self.forget()
@@ -92,7 +104,7 @@ class Plans:
             return
         for put in self.puts.values():
             put.renew()
-        for get in self.gets.values():
+        for get in *self.gets.values(), *self.parts.values():
             get.renew()
         rank.gets = tuple(self.gets.values())
         # Packets wait in their sockets. So does what a known consumer says, until Python looks.
@@ -115,6 +127,7 @@ class Plans:
         self._session.ticket = rank.ticket
         rank.segment.counts = rank.commits, rank.taken, rank.freed
         plans: list[PutPlan | GetPlan] = [*self.puts.values(), *self.gets.values()]
+        plans += self.parts.values()
         if not (used := [plan for plan in plans if plan.is_used]):
             return
         flying, puts = rank.flying.copy(), [plan for plan in used if isinstance(plan, PutPlan)]

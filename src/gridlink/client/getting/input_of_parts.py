@@ -2,14 +2,16 @@
 
 A get takes all parts or none. If it fails part of the way, the frames that it has are held for the
 next try. If the rank dies there, the brokers still keep each part's last read.
+
+Plans may read all parts but the last. Python reads that one, and makes the frame.
 """
 
 from collections.abc import Mapping
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import numpy as np
 
-from gridlink.client.frame import Frame
+from gridlink.client.frame import Frame, unchanged
 from gridlink.client.getting.input import Input, deadline_of
 from gridlink.client.getting.read_cursor import ReadCursor, ReadReceipt
 from gridlink.config.coupling import Coupling
@@ -31,6 +33,8 @@ class InputOfParts(Generic[Whole, Part]):
         """Of a get that has not returned: the parts that have their frames, and of which time."""
         self._frames: dict[ReadCursor, Frame] = {}
         self._has_fetched = False
+        self.leading = [part for part in parts.values() if part is not self._last]
+        """The parts whose reads are made as they come."""
 
     @property
     def waited(self) -> float:
@@ -72,6 +76,22 @@ class InputOfParts(Generic[Whole, Part]):
                 held.pop(cursor, None)
                 cursor.skip_to(first)
         return first
+
+    def read_by_plans(self, time: int, plans: Mapping[str, Any]) -> None:
+        """Hold the frames of the leading parts, up to the first that its plan does not read.
+
+        It is called outside a turn. No handler or thread runs between a plan's read and the
+        holding of its frame, since there is no call between them.
+        """
+        for part in self.leading:
+            cursor, plan = part.cursor, plans.get(part.coupling.name)
+            if time >= cursor.until:
+                continue
+            if plan is None or time != self.cursor.next:
+                return
+            if (frame := plan[time, None, unchanged, unchanged]) is None:
+                return
+            self._frames[cursor], self._held[cursor] = frame, time
 
     def _fetch_parts(self, time: int, began: float, timeout: float | None) -> list[Frame | None]:
         """Each part but the last is read as it comes, since the next may depend on its credit.
