@@ -3,6 +3,9 @@
 The demo runs with all ranks equally slow, so that no slack hides a delay, and each broker is hit
 just as an exchange begins. The second loss takes the broker that held the only copy of the first
 one's data. Every read is checked, as always in the demo.
+
+The run's last steps are timed apart. Some ranks are then closing, which syncs their puts to the one
+disk for which the others' gets wait.
 """
 
 import argparse
@@ -35,6 +38,8 @@ FAULTS = {
     "coordinator-frozen": (signal.SIGSTOP, True),
 }
 _FIRST_STEP = 5
+_LAST_STEPS = 6
+"""No rank is so far ahead of another."""
 _STATUS_SECONDS = 0.25
 
 
@@ -99,12 +104,14 @@ class Saboteur:
                 self.losses[-1].two_copies_s = round(time.monotonic() - self._hit_at, 2)
 
 
-def measure(fault: str, options: argparse.Namespace, directory: Path) -> tuple[float, list[Loss]]:
-    """The usual exchange time in seconds, and what each loss cost."""
+def measure(
+    fault: str, options: argparse.Namespace, directory: Path
+) -> tuple[float, list[Loss], float]:
+    """The usual exchange time in seconds, what each loss cost, and the stall at the run's end."""
     scenario = structs.replace(
         HALVARD.scaled(options.fraction),
         layout=options.layout,
-        steps=_FIRST_STEP + 2 * options.gap,
+        steps=_FIRST_STEP + 2 * options.gap + _LAST_STEPS,
         step_seconds=options.step_seconds,
         imbalance=0.0,
         working=False,
@@ -125,12 +132,13 @@ def measure(fault: str, options: argparse.Namespace, directory: Path) -> tuple[f
     seconds = records["exchange"].max(axis=0)
     usual = float(np.median(seconds[1:_FIRST_STEP]))
     finished = records["ended"].max(axis=0)
-    for loss, end in zip(saboteur.losses, (saboteur.losses[1].step, len(seconds)), strict=True):
+    ends = saboteur.losses[1].step, min(saboteur.losses[1].step + options.gap, scenario.steps)
+    for loss, end in zip(saboteur.losses, ends, strict=True):
         took = float(finished[end - 1] - finished[loss.step - 1])
         loss.overhead_s = round(took - (end - loss.step) * scenario.step_seconds, 3)
         loss.stall_s = round(float(seconds[loss.step : end].max()), 3)
         loss.longest_put_s = round(float(records["put"][:, loss.step : end].max()), 3)
-    return usual, saboteur.losses
+    return usual, saboteur.losses, round(float(seconds[ends[1] :].max()), 3)
 
 
 def main() -> None:
@@ -145,9 +153,10 @@ def main() -> None:
     options = parser.parse_args()
     for fault in options.fault or FAULTS:
         with tempfile.TemporaryDirectory(prefix="gridlink-failover-") as scratch:
-            usual, losses = measure(fault, options, (options.dir or Path(scratch)) / fault)
+            usual, losses, last = measure(fault, options, (options.dir or Path(scratch)) / fault)
         if options.json:
-            print(json.dumps({"fault": fault, "usual_s": usual, "losses": [*map(asdict, losses)]}))
+            figures = {"usual_s": usual, "losses": [*map(asdict, losses)], "last_steps_s": last}
+            print(json.dumps({"fault": fault, **figures}))
             continue
         for which, loss in zip((fault, "then its partner"), losses, strict=True):
             print(
@@ -156,6 +165,7 @@ def main() -> None:
                 f"overhead {loss.overhead_s:.2f} s over the next steps",
                 flush=True,
             )
+        print(f"{'the last steps':<19} stall {last:.2f} s", flush=True)
 
 
 if __name__ == "__main__":
