@@ -7,6 +7,9 @@ this host, and every rank checks every value that it gets.
 The figure is the processor time of the timed steps, in all ranks and brokers, divided by the
 members and the steps. It leaves out the time in which ranks make and check values. The member
 alone is not charged for the ranks of the two shared components.
+
+Making and checking values is the same work in both runs. Its ratio therefore shows how much the
+host itself slows a rank that shares its core and its caches.
 """
 
 import argparse
@@ -118,6 +121,7 @@ def rank(rows: int) -> None:
         result = {
             "member": link.member,
             "seconds": time.process_time() - began - outside,
+            "own_work": outside,
             "calls": calls,
             "native": sum(link._native_calls) - native,
             "wrong": wrong,
@@ -181,6 +185,7 @@ def measure(options: argparse.Namespace, members: int) -> dict[str, float]:
         "members_ms": in_members,
         "shared_ms": in_all - in_members,
         "brokers_ms": to_ms * (after - before),
+        "own_work_ms": to_ms * sum(r["own_work"] for r in own),
         "native_share": sum(r["native"] for r in own) / sum(r["calls"] for r in own),
         "start_s": ready_at - began,
         "steps_s": done_at - ready_at,
@@ -203,7 +208,8 @@ def main() -> None:
     for figures in alone, together:
         print(json.dumps({name: round(value, 2) for name, value in figures.items()}))
     ratio = together["total_ms"] / (alone["total_ms"] - alone["shared_ms"])
-    print(f"A member costs {ratio:.2f} times as much as alone.")
+    host = together["own_work_ms"] / alone["own_work_ms"]
+    print(f"A member costs {ratio:.2f} times as much as alone, and its own work {host:.2f} times.")
 
 
 if __name__ == "__main__":

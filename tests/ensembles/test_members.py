@@ -7,14 +7,18 @@ from itertools import count
 import numpy as np
 import pytest
 import xarray
+from msgspec.structs import replace
 
 from gridlink import OutOfRange, Timeout, UsageError
 from gridlink.client.putting.output import Output
+from gridlink.config.coupling import Coupling
 from gridlink.errors import ReplayMismatch
+from gridlink.plan.path_choice import MOST_LANES, Traffic, is_direct
 from tests.harness import PATIENCE, gridlink_command, wait_until
 from tests.support.browser import browser, expect, figures, page, start_viewer, visit  # noqa: F401
 from tests.support.compiling import build
 from tests.support.interrupts import call_in_python
+from tests.support.plan.exchange import couple
 from tests.support.stories import GRID, globe
 
 RUN = """
@@ -283,3 +287,43 @@ def test_members_are_archived_on_other_levels_at_stations(story, tmp_path):
     wanted = np.stack([top + share * (bottom - top) for share in (0.25, 0.5, 0.75)], axis=1)
     np.testing.assert_allclose(found.x[0], wanted, rtol=1e-13)
     np.testing.assert_allclose(found["mean"][0, 0], wanted[:, 1].mean(axis=0), rtol=1e-13)
+
+
+SHARED = """
+run.members = {}
+[components.weather]
+ranks = 1
+outputs.out = {{ every = 10, fields = ["x"] }}
+[components.ocean]
+per_member = true
+ranks = 1
+inputs.weather = "weather.out"
+"""
+
+
+@pytest.mark.parametrize(
+    ("members", "layout"), [(MOST_LANES, "packets"), (MOST_LANES + 1, "bundles")]
+)
+def test_a_rank_that_all_members_read_sends_no_more_packets_than_any_other(story, members, layout):
+    run = story(SHARED.format(members))
+    weather, ocean = run.link("weather"), run.link("ocean@0")
+    weather.put("out", 0, {"x": X[2]})
+    assert_close(ocean.get("weather", 0)["x"], X[2], 1e-15)
+    assert ocean._inputs["weather"].layout == layout
+
+
+@pytest.mark.parametrize(
+    ("consumer", "producer", "output", "direct"),
+    [
+        ("air@1", "sea@1", "out", True),
+        ("air", "sea", "out", True),
+        ("air@1", "weather", "out", False),
+        ("air@1", "filter", "out@1", False),
+        ("filter", "sea@1", "out", False),
+    ],
+)
+def test_only_a_shared_component_has_lanes_for_each_member(consumer, producer, output, direct):
+    plain = couple()
+    read = replace(plain.input, producer=producer, output=output)
+    coupling = Coupling(consumer, "in", read, plain.output)
+    assert is_direct(coupling, Traffic(8, 2, 2, 10**6), cores=8, members=17) == direct

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from gridlink.config.coupling import Coupling
+from gridlink.config.members import member_of
 from gridlink.plan.field_groups import field_groups
 from gridlink.plan.schedule import SendTable
 
@@ -42,15 +43,23 @@ def may_be_direct(coupling: Coupling) -> bool:
     return not (coupling.reduced or read.conserves) and read.delivery in ("auto", "direct")
 
 
-def is_direct(coupling: Coupling, traffic: Traffic, cores: float) -> bool:
-    """`cores` is how many the shard's ranks have among them."""
+def is_direct(coupling: Coupling, traffic: Traffic, cores: float, members: int = 1) -> bool:
+    """`cores` is how many the shard's ranks have among them. `members` is the ensemble's size."""
     if coupling.input.delivery == "direct":
         return True
-    if max(traffic.lanes_in, traffic.lanes_out) > MOST_LANES:
+    lanes_in = traffic.lanes_in * _copies_at(coupling.consumer, coupling, members)
+    lanes_out = traffic.lanes_out * _copies_at(coupling.producer, coupling, members)
+    if max(lanes_in, lanes_out) > MOST_LANES:
         return False
     turns = max(1, traffic.ranks / max(cores, 1))
     direct = (traffic.lanes_in + traffic.lanes_out) * (LANE + COLD_LANE * (turns - 1))
     return direct < HOPS + DELIVERY * traffic.ranks + BYTE * traffic.bytes
+
+
+def _copies_at(component: str, coupling: Coupling, members: int) -> int:
+    """A component that all members share has lanes for each member's copy of this coupling."""
+    member = member_of(coupling.consumer, coupling.producer, coupling.input.output)
+    return members if member is not None and member_of(component) is None else 1
 
 
 def value_bytes(coupling: Coupling, tables: Iterable[SendTable]) -> int:

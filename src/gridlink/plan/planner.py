@@ -57,10 +57,12 @@ def build(
     excused: list[ConfigError] | None = None,
     fellows: Mapping[int, Registration] = {},
     diameters: tuple[float, float] = (1, 1),
+    members: int = 1,
 ) -> ShardSchedule:
     """For a total, `fellows` must include the consumer's ranks whose cells touch these ranks'.
 
-    `diameters` are as `footprint.diameters` gives them, and the same for every shard.
+    `diameters` are as `footprint.diameters` gives them, and the same for every shard. `members` is
+    the size of the run's ensemble.
     """
     shares = target_shares(coupling, targets)
     target, places = target_cells(shares)
@@ -75,7 +77,7 @@ def build(
     has_budget = coupling.input.budget and BUDGET_RANK in shares
     lacks_budget = has_budget and len(sources) < sum(sources.sizes)
     direct = not lacks_budget and path_choice.may_be_direct(coupling)
-    direct = direct and path_choice.is_direct(coupling, _traffic(demands, sources), cores)
+    direct = direct and path_choice.is_direct(coupling, _traffic(demands, sources), cores, members)
     by_field_group, borders = zip(
         *(_inboxes(each, sources, direct) for each in demands), strict=True
     )

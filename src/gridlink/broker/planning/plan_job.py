@@ -206,6 +206,7 @@ class PlanJob:
     def _build(self, answers: dict[str, Buffer]) -> None:
         tile, cores = self._tiles[len(self._planned)], self._epoch.context.cores
         shared_work = self._registry.shared_work(self._coupling)
+        members = self._epoch.view.spec.members or 1
 
         def build() -> ShardSchedule:
             source_cells = {
@@ -220,6 +221,7 @@ class PlanJob:
                     self._excused,
                     self._fellows,
                     self._diameters,
+                    members,
                 )
 
         self._work(build, self._tile_built)
