@@ -9,6 +9,7 @@ import argparse
 import os
 import secrets
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -19,6 +20,7 @@ from pathlib import Path
 import psutil
 
 from gridlink.launch.local import ONE_THREAD
+from gridlink.launch.strays import send
 from gridlink.util.durable import write_whole
 from tests.chaos.network import Network, address, leave_host_network
 
@@ -27,6 +29,7 @@ LOSSES = {
     "silent": "it is cut off and killed",
     "killed": "its processes are killed, and its kernel closes their connections",
     "given-up": "it is silent, and `drain --lost` says so at once, as a scheduler might",
+    "sick": "one of its ranks is killed, and so is its next life. The machine stays",
 }
 _GIVE_UP = """
 import sys, time
@@ -53,7 +56,7 @@ def measure(root: Path, count: int, words: list[str], gbit: float, loss: str = "
     victim = int(words[words.index("--lose") + 1]) if "--lose" in words else None
     if victim is not None:
         words = [*words, f"--lost-dir={root}/m{victim}"]
-    processes = []
+    processes, orphans = [], list[psutil.Process]()
     for machine in machines:
         command = [
             sys.executable,
@@ -69,9 +72,12 @@ def measure(root: Path, count: int, words: list[str], gbit: float, loss: str = "
     try:
         if victim is not None and (said := processes[victim].stdout) and said.readline():
             time.sleep(_BEFORE_THE_LOSS)
-            if loss != "killed":
+            if loss in ("silent", "given-up"):
                 network.cut([(victim, k) for k in machines] + [(k, victim) for k in machines])
-            _kill(processes[victim])
+            if loss == "sick":
+                orphans = _sicken(processes[victim])
+            else:
+                _kill(processes[victim])
             if loss == "given-up":
                 (run,) = (each.parent for each in root.glob("m0/*/run.json"))
                 command = [sys.executable, "-c", _GIVE_UP, str(run), f"m{victim}"]
@@ -80,6 +86,26 @@ def measure(root: Path, count: int, words: list[str], gbit: float, loss: str = "
     finally:
         for process in processes:
             _kill(process)
+        send(orphans, signal.SIGKILL)
+
+
+def _sicken(machine: subprocess.Popen[bytes]) -> list[psutil.Process]:
+    """Only the benchmark's own process ends there, which dates the loss. Gives those that stay."""
+    (command,) = psutil.Process(machine.pid).children()
+    machine.kill()
+    ranks: set[psutil.Process] = set()
+    for _ in range(2):
+        while not (new := [each for each in command.children() if _is_rank(each, ranks)]):
+            time.sleep(0.05)
+        ranks.update(command.children())
+        new[0].kill()
+    return [command, *command.children(recursive=True)]
+
+
+def _is_rank(process: psutil.Process, but: set[psutil.Process]) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return process not in but and "benchmarks.scale_rank" in process.cmdline()
+    return False
 
 
 def _kill(machine: subprocess.Popen[bytes]) -> None:

@@ -181,7 +181,7 @@ def _loss(notes: Notes, gathered: Path, models: Records, victim: int) -> Figures
         for machine, behind in notes["behind"].items()
         for when in _logged(gathered, machine, f"shard m{victim} moves")
     ]
-    moved = min(when for when in moves if when > 0)
+    moved = min((when for when in moves if when > 0), default=0.0)
     begun = models["ended"] - models["exchange"] - lost
     struck = (begun < moved) & (begun + models["put"] > 0)
     return {
