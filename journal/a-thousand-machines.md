@@ -1,0 +1,11 @@
+# The large demo on 1,000 machines
+
+## The question
+
+Does the large demo run on 1,000 machines, with 10,000 ranks, in blocks and dense, with every value right? Does it go on when one machine is destroyed?
+The aims for an exchange are 130 ms in blocks and 385 ms dense, which is half of what an earlier release took on 500.
+
+No smaller cluster answers this. The dense run of 0.4.0 failed only at this size, and [300 machines](three-hundred-machines.md) did not show why.
+One host can hold 1,000 brokers, but not their 214,000 pairs of dense partners, and it has no late first packets. Bare sockets run on the same machines, for their roofline.
+
+Five machines come first, to try the steps.
