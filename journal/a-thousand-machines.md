@@ -9,3 +9,5 @@ No smaller cluster answers this. The dense run of 0.4.0 failed only at this size
 One host can hold 1,000 brokers, but not their 214,000 pairs of dense partners, and it has no late first packets. Bare sockets run on the same machines, for their roofline.
 
 Five machines come first, to try the steps.
+
+1,000 machines were refused, and 500 were the most on offer. So the question is put to 500: first with their share of the demo, as in the earlier run, and then with all 10,000 ranks.
