@@ -1,4 +1,4 @@
-"""The coordinator's work in a large run's start, checkpoint, restart and end, and its next job.
+"""The coordinator's work in a large run's start, checkpoint, stall, restart, end and next job.
 
 The coordinator is the real one. Brokers are stand-ins that answer after a random delay, and the
 clock is a model: it advances by the coordinator's own processor time, times `--slowness`, and by
@@ -20,6 +20,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from gridlink.cluster.coordinator import Coordinator
 from gridlink.cluster.metadata import unpack
@@ -42,7 +43,8 @@ from gridlink.wire.body import Body
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.job import Exit, JobTerms, Machine, Orders, Process, Report
 from gridlink.wire.records import ComponentRecord, Placement
-from gridlink.wire.report import Health, RankReport
+from gridlink.wire.report import Health, RankReport, Wait, WaitEdge
+from gridlink.wire.status import Status
 
 _COMMIT_SECONDS = 0.02
 _SUPERVISORS_SECONDS = 2.0
@@ -50,6 +52,8 @@ _SUPERVISORS_SECONDS = 2.0
 _REPORT_SECONDS = 6.0
 """Between a supervisor's reports while all is well."""
 _LONGEST_REST = 300.0
+_NEEDED = 0.32
+"""The share of the ocean's ranks that one of the atmosphere's needs, in the large dense demo."""
 _HEALTH = Health(disk_free=1 << 40)
 
 
@@ -131,6 +135,9 @@ class Broker:
         self._orders: Orders | None = None
         self._starts: dict[tuple[str, int | None], int] = {}
         self._unclaimed: set[int] = set()
+        self._wait_edges: list[WaitEdge] = []
+        self._awaited: list[str] = []
+        self.status: Status | None = None
         self.coordinator: Coordinator
 
     @property
@@ -212,6 +219,21 @@ class Broker:
         who = self._component, rank, life
         self.tell(m.CommitCheckpoint(0, *who, 1, self._lives, self._generation), 0.05)
 
+    def stall(self, oceans: list[str], ranks: int) -> None:
+        """Each rank of the air waits for its own part of the ocean's, which lie on these machines.
+
+        With no machines, the stall is over.
+        """
+        self._wait_edges, self._awaited = [], oceans * (self._component == "air")
+        if self.name in oceans:
+            own = np.array(list(self._lives))
+            firsts = np.random.default_rng(own).integers(ranks, size=len(own))
+            needs = (np.arange(ranks)[:, None] - firsts) % ranks < _NEEDED * ranks
+            kinds, kind_of = np.unique(needs, axis=0, return_inverse=True)
+            for number, kind in enumerate(kinds):
+                waiters, blockers = np.flatnonzero(kind_of == number).tolist(), own[kind].tolist()
+                self._wait_edges += [WaitEdge("air.in", "get", 2, waiters, blockers)] * any(kind)
+
     def receive(self, messages: list[tuple[Any, Body | None]]) -> None:
         for message, body in messages:
             if isinstance(message, m.RegisterRankReply):
@@ -225,7 +247,13 @@ class Broker:
                     )
                     self.tell(claim)
             elif isinstance(message, m.CollectWaits):
-                self.tell(m.WaitReport(message.round, _HEALTH, self._rank_reports(), []), 0.1)
+                edges = [
+                    replace(e, waiters=[*e.waiters], blockers=[*e.blockers])
+                    for e in self._wait_edges
+                ]
+                self.tell(m.WaitReport(message.round, _HEALTH, self._rank_reports(), edges), 0.1)
+            elif isinstance(message, m.GetStatusReply):
+                self.status = message.status
             elif isinstance(message, m.SuperviseReply):
                 self._obey(message.orders)
             elif isinstance(message, m.SyncPuts):
@@ -247,6 +275,7 @@ class Broker:
             each.registered = each.joined = True
             each.outputs, each.inputs, each.time = {"state": 2}, {"in": 2}, 1
             each.away, each.closed, each.ended = 0.0, bool(self._exit), bool(self._exit)
+            each.wait = Wait(1, "get", "in", 2, 2.0, self._awaited) if self._awaited else None
         return ranks
 
     def _beat(self) -> None:
@@ -340,6 +369,19 @@ def _all_of(brokers: list[Broker], condition: str) -> Callable[[], bool]:
     return is_done
 
 
+def survey_a_stall(world: World, brokers: list[Broker], ranks: int) -> Status:
+    """On a dense schedule, with so many ranks in each model."""
+    for broker in brokers:
+        broker.stall([each.name for each in brokers[::2]], ranks)
+    asker, brokers[0].status = brokers[0], None
+    asker.tell(m.GetStatus(1))
+    world.run("a dense stall", lambda: asker.status is not None)
+    for broker in brokers:
+        broker.stall([], ranks)
+    assert asker.status
+    return asker.status
+
+
 def main() -> None:
     prog = "python -m benchmarks.scale_coordinator"
     parser = argparse.ArgumentParser(prog=prog, description=__doc__)
@@ -360,6 +402,8 @@ def main() -> None:
     world.run("checkpoint", _all_of(brokers, "marked"))
     told = world.now() + 2
     world.run("its news", lambda: world.now() > told)
+    if options.dense:
+        survey_a_stall(world, brokers, options.machines // 2 * options.ranks)
     brokers[0].tell(m.Restart(0, "ocean", 0, brokers[0].name, brokers[0].name))
     for broker in brokers[::2]:
         broker.supervise(0.1)

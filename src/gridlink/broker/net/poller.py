@@ -171,10 +171,14 @@ class Poller:
         return found
 
     def _take_turns(self, found: Sequence[tuple[Socket, Any]], now: float = 0.0) -> None:
-        """Answers go out before the actions run, since those may take long."""
+        """Answers go out before the actions run, since those may take long.
+
+        Hundreds of short callbacks make a long turn too, so it gives signs of life between them.
+        """
         with self._turn:
             if self._stopped:
                 return
+            long_at = time.monotonic() + _SIGN_EVERY
             try:
                 for take_in in self.begin_turn:
                     take_in()
@@ -184,6 +188,8 @@ class Poller:
             for socket, what in found:
                 try:
                     socket.deliver(what)
+                    if time.monotonic() > long_at:
+                        self._give_sign()
                 except Exception:
                     log.exception("a callback failed")
             while self._timers and self._timers[0][0] <= now:
@@ -193,7 +199,7 @@ class Poller:
         if self._actions:
             with self._turn:
                 if not self._stopped:
-                    self._run_actions()
+                    self._run_actions(long_at)
             self._flush()
 
     def _flush(self) -> None:
@@ -206,12 +212,14 @@ class Poller:
                 return
             socket.flush()
 
-    def _run_actions(self) -> None:
+    def _run_actions(self, long_at: float) -> None:
         actions = self._actions
         for _ in range(_MOST_ROUNDS):
             for _ in range(len(actions)):
                 try:
                     actions.popleft()()
+                    if time.monotonic() > long_at:
+                        self._give_sign()
                 except Exception:
                     log.exception("a deferred action failed")
             if not actions:

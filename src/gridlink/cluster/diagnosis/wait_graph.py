@@ -2,13 +2,22 @@
 
 The brokers' reports are not from one instant. So each claim that one rank holds up another is
 checked against that rank's own state.
+
+On a large dense schedule, thousands of gets each wait for ranks on hundreds of shards. Each get is
+then linked to one shard's ranks only: those with the gravest state. So every link is true, and a
+get that needs a lost rank leads to it. One that needs it only by way of another waiting rank may be
+put down to a rank that computes, until that one has put.
 """
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import filterfalse
 from math import inf
+from operator import itemgetter
+
+from msgspec.structs import replace
 
 from gridlink.cluster.diagnosis.cycles import CycleFinder, Edges, Standing, is_overdue, reverse
 from gridlink.cluster.diagnosis.next_cut import awaited_ranks
@@ -34,6 +43,10 @@ _UNEXPLAINED = 10.0
 """The least time that brokers are given to pass on what they have."""
 _IN_TRANSIT = 1.0
 """Before this, such a wait is just an answer on its way."""
+MOST_LINKS = 20_000
+"""Of gets to the shards that they wait for. Past so many, each get has only one."""
+_NAMES_AN_ITEM = 32
+"""Of a walk, where a set or a filter goes through them."""
 
 
 class WaitForGraph:
@@ -103,12 +116,45 @@ class WaitForGraph:
             if self._unserved and report.away and report.joined and not report.closed:
                 self._departed[self._shard_of(key)].append(key)
             yield 1
-        for edge in sorted(self._findings.wait_edges, key=lambda h: h.coupling):  # a steady text
-            if coupling := self._view.couplings.get(edge.coupling):
-                yield from self._link(coupling, edge)
+        couplings = self._view.couplings
+        edges = [edge for edge in self._findings.wait_edges if edge.coupling in couplings]
+        if sum(len(edge.waiters) for edge in edges if _awaits_puts(edge)) > MOST_LINKS:
+            gravest = yield from self._one_for_each_get([*filter(_awaits_puts, edges)])
+            edges = [*filterfalse(_awaits_puts, edges), *gravest]
+        for edge in sorted(edges, key=lambda h: h.coupling):  # a steady text
+            yield from self._link(couplings[edge.coupling], edge)
         for waiter, wait in self._waits.items():
             self._link_shards(waiter, wait)
-            yield 1
+            yield 1 + len(wait.shards) // _NAMES_AN_ITEM
+
+    def _one_for_each_get(self, edges: list[WaitEdge]) -> Walk[list[WaitEdge]]:
+        """Leaves each waiter only in the edge with its gravest blocker."""
+        ranked = []
+        for edge in edges:
+            coupling = self._view.couplings[edge.coupling]
+            rank_order = partial(self._order_of_blame, coupling, coupling.window(edge.time)[1])
+            ranked.append((min(map(rank_order, edge.blockers)), edge))
+            yield len(edge.blockers)
+        linked: dict[tuple[str, int], set[int]] = defaultdict(set)
+        kept = []
+        for _, edge in (yield from ordered(ranked, itemgetter(0))):
+            others = linked[edge.coupling, edge.time]
+            if waiters := [*filterfalse(others.__contains__, edge.waiters)]:
+                others.update(waiters)
+                kept.append(replace(edge, waiters=waiters))
+            yield 1 + len(edge.waiters) // _NAMES_AN_ITEM
+        return kept
+
+    def _order_of_blame(self, coupling: Coupling, time: int, rank: int) -> tuple[int, float, int]:
+        """First a producer that is gone, then one that computes, then one that waits itself."""
+        report = self._ranks.get(key := (coupling.producer, rank))
+        if self._has_put(key, coupling.input.output, time):
+            return 4, 0.0, rank
+        if report and report.joined and not report.closed and report.away == 0:
+            return (3, 0.0, rank) if key in self._blocked else (2, -report.idle, rank)
+        if report and report.joined:
+            return (1 if report.closed else 0), -(report.away or 0.0), rank
+        return 1, 0.0, rank
 
     def _shard_of(self, key: Rank) -> str:
         return self._registry.ranks(key[0]).shards[key[1]]
@@ -300,8 +346,9 @@ class WaitForGraph:
         if (waited := wait.seconds - since) < _IN_TRANSIT:
             return None
         judge, findings, shards = self._judge, self._findings, wait.shards or [self._shard_of(key)]
-        busiest = min(shards, key=findings.quiet)
-        rows = min([wait.quiet, *(findings.workers_quiet.get(each, inf) for each in shards)])
+        working, workers = filter(findings.headway.__contains__, shards), findings.workers_quiet
+        busiest = min(working, key=findings.quiet, default=shards[0])
+        rows = min([wait.quiet, *(workers[each] for each in filter(workers.__contains__, shards))])
         quiet, allowed = min(rows, findings.quiet(busiest)), max(self._view.spec.lost, _UNEXPLAINED)
         quiet = min(quiet, max(0.0, wait.seconds - self._earlier.advanced.get(call, -inf)))
         self.memory.advanced[call] = wait.seconds - quiet
@@ -359,6 +406,10 @@ class Memory:
     """How long a life had waited for a step, in all its polls, when no rank was to blame."""
     advanced: dict[tuple[str, int, int, str, int], float] = field(default_factory=dict)
     """And how long when its answer last advanced. The stage that it was in may be over."""
+
+
+def _awaits_puts(edge: WaitEdge) -> bool:
+    return edge.call == "get" and bool(edge.blockers)
 
 
 def _urgency(root: Root) -> tuple[float, int, float, str, int, int]:
