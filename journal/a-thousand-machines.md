@@ -11,3 +11,8 @@ One host can hold 1,000 brokers, but not their 214,000 pairs of dense partners, 
 Five machines come first, to try the steps.
 
 1,000 machines were refused, and 500 were the most on offer. So the question is put to 500: first with their share of the demo, as in the earlier run, and then with all 10,000 ranks.
+
+## The second question
+
+With 10,000 ranks on 500 machines, the dense run failed. One host shows a survey of 14 s as the likely cause, and that is mended. Does the same run now finish, with a machine destroyed?
+It failed only at that size, so it takes those 500 again.
