@@ -43,7 +43,14 @@ from gridlink.wire.body import Body
 from gridlink.wire.folder import BrokerInfo
 from gridlink.wire.job import Exit, JobTerms, Machine, Orders, Process, Report
 from gridlink.wire.records import ComponentRecord, Placement
-from gridlink.wire.report import Health, RankReport, Wait, WaitEdge
+from gridlink.wire.report import (
+    Health,
+    RankReport,
+    Wait,
+    WaitEdge,
+    merge_wait_edges,
+    thin_wait_edges,
+)
 from gridlink.wire.status import Status
 
 _COMMIT_SECONDS = 0.02
@@ -227,12 +234,12 @@ class Broker:
         self._wait_edges, self._awaited = [], oceans * (self._component == "air")
         if self.name in oceans:
             own = np.array(list(self._lives))
-            firsts = np.random.default_rng(own).integers(ranks, size=len(own))
-            needs = (np.arange(ranks)[:, None] - firsts) % ranks < _NEEDED * ranks
-            kinds, kind_of = np.unique(needs, axis=0, return_inverse=True)
-            for number, kind in enumerate(kinds):
-                waiters, blockers = np.flatnonzero(kind_of == number).tolist(), own[kind].tolist()
-                self._wait_edges += [WaitEdge("air.in", "get", 2, waiters, blockers)] * any(kind)
+            needs = np.random.default_rng(own).random((ranks, len(own))) < _NEEDED
+            edges = [
+                WaitEdge("air.in", "get", 2, [r], own[row].tolist()) for r, row in enumerate(needs)
+            ]
+            edges = merge_wait_edges([edge for edge in edges if edge.blockers])
+            self._wait_edges = thin_wait_edges(edges, self._rank_reports(), {"air.in": "ocean"})
 
     def receive(self, messages: list[tuple[Any, Body | None]]) -> None:
         for message, body in messages:

@@ -59,8 +59,9 @@ def test_ranks_that_each_wait_for_other_ranks_are_not_linked_to_every_machine(mo
 
 @pytest.mark.parametrize("trouble", ["gone", "unjoined", "idle"])
 def test_such_a_survey_blames_the_same_rank_as_one_that_follows_every_link(monkeypatch, trouble):
-    def causes(most_links):
-        monkeypatch.setattr(wait_graph, "MOST_LINKS", most_links)
+    def causes(most):
+        monkeypatch.setattr(wait_graph, "MOST_LINKS", most)
+        monkeypatch.setattr(report, "MOST_EDGES", most)
         world, brokers, ranks = stalled()
         sound = brokers[14]._rank_reports
 
@@ -80,3 +81,11 @@ def test_such_a_survey_blames_the_same_rank_as_one_that_follows_every_link(monke
 
     assert causes(0) == (whole := causes(10**9))
     assert whole[0] == 73
+
+
+def test_a_shard_names_each_of_its_ranks_once_however_many_sets_of_them_are_awaited():
+    _, brokers, ranks = stalled(machines=80, ranks=20)
+    brokers[2].stall([brokers[2].name], ranks)
+    edges = brokers[2]._wait_edges
+    assert sum(len(edge.blockers) for edge in edges) <= 20
+    assert sum(len(edge.waiters) for edge in edges) > 0.99 * ranks

@@ -13,6 +13,7 @@ from collections import Counter
 from benchmarks import scale_coordinator
 from gridlink.cluster import walks
 from gridlink.cluster.diagnosis import status
+from gridlink.cluster.missing_machines import MissingMachines
 from gridlink.cluster.policy import table
 from gridlink.wire import messages as m
 
@@ -130,3 +131,14 @@ def test_the_launchers_that_a_resumed_run_has_held_are_answered_in_many_turns(mo
     decided = count_by_turn(monkeypatch, table, "decide")
     scale_coordinator.job(world._options, dict(world.keys), "resumed")
     assert decided.total() >= 40 and max(decided.values()) <= 3
+
+
+def test_launchers_that_all_look_for_the_coordinator_cost_one_walk_over_the_shards(monkeypatch):
+    """Each does so once its report is late, which is when the coordinator has no time to spare."""
+    world, brokers = started(40, ranks=1)
+    looks = count_by_turn(monkeypatch, MissingMachines, "absences")
+    answers = count_by_turn(monkeypatch, m, "Losses")
+    for broker in brokers:
+        broker.tell(m.GetLosses(1))
+    world.run("the answers", lambda: answers.total() == 40)
+    assert looks.total() == 1

@@ -32,6 +32,13 @@ class MissingMachines:
         """How far each life of a rank had come at the last survey, by its host first."""
         self._work_began: dict[str, tuple[object, float]] = {}
         """By component, where a restart would begin, and since when it has been so."""
+        self._told: tuple[int, list[m.Absence]] = -1, []
+
+    def recent_absences(self) -> list[m.Absence]:
+        """As at the first question in this tick, since every machine's launcher may ask."""
+        if self._told[0] != self._brokers.ticks:
+            self._told = self._brokers.ticks, self.absences()
+        return self._told[1]
 
     def absences(self) -> list[m.Absence]:
         """Only of brokers that have served since the last cold start."""

@@ -1,6 +1,7 @@
 """What a broker tells the coordinator when it surveys the run."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from functools import cache, partial
 from itertools import pairwise
 from math import inf
 from typing import Literal
@@ -14,6 +15,8 @@ SUSPENDED = "stopped by a signal or a debugger"
 """A rank's `reason`."""
 BRIEF = 1.25
 """A get that is younger may be a poll of under a second, or one whose `Cancel` is on its way."""
+MOST_EDGES = 256
+"""Of gets that wait for one shard's puts. Past so many, each get has only one blocker there."""
 
 
 class Failure(Struct, frozen=True, array_like=True):
@@ -120,6 +123,10 @@ class WaitEdge(Struct, array_like=True):
     after_cut: int | None = None
     """If it is held for the run's next cut: the last one."""
 
+    @property
+    def awaits_puts(self) -> bool:
+        return self.call == "get" and bool(self.blockers)
+
 
 Pace = Literal["steady", "overdue", "none"]
 """Whether all of a broker's producer ranks keep putting, if it has any that are not closed."""
@@ -187,3 +194,34 @@ def merge_wait_edges(wait_edges: list[WaitEdge]) -> list[WaitEdge]:
         if (first := by_waiters.setdefault((alike, not blockers, *edge.waiters), edge)) is not edge:
             first.blockers += edge.blockers
     return list(by_waiters.values())
+
+
+def order_of_blame(report: RankReport | None) -> tuple[int, float]:
+    """Among producers that have yet to put: first one that is gone, and last one that waits."""
+    if not (report and report.joined) or report.closed:
+        return 1, 0.0
+    if report.away != 0:
+        return 0, -(report.away or 0.0)
+    return (3, 0.0) if report.wait else (2, -report.idle)
+
+
+def thin_wait_edges(
+    wait_edges: list[WaitEdge], ranks: list[RankReport], producers: Mapping[str, str]
+) -> list[WaitEdge]:
+    """Bounds one shard's edges, by leaving each get only the blocker that is most to blame.
+
+    On a large dense schedule, each of thousands of gets waits for another set of the shard's ranks.
+    `producers` are by coupling.
+    """
+    if sum(edge.awaits_puts for edge in wait_edges) <= MOST_EDGES:
+        return wait_edges
+    reports = {(each.component, each.rank): each for each in ranks}
+
+    @cache
+    def order(coupling: str, rank: int) -> tuple[tuple[int, float], int]:
+        return order_of_blame(reports.get((producers.get(coupling, ""), rank))), rank
+
+    for edge in wait_edges:
+        if edge.awaits_puts:
+            edge.blockers = [min(edge.blockers, key=partial(order, edge.coupling))]
+    return merge_wait_edges(wait_edges)

@@ -18,6 +18,7 @@ from gridlink.wire.report import (
     WaitEdge,
     merge_wait_edges,
     omit_repeated_shards,
+    thin_wait_edges,
 )
 
 _IDLE = 1.0
@@ -99,7 +100,8 @@ def report(
         if member or found.away == 0:
             ranks.append(found)
     omit_repeated_shards(ranks)
-    return ranks, merge_wait_edges(wait_edges)
+    producers = {key: each.producer for key, each in state.couplings.items()} if state else {}
+    return ranks, thin_wait_edges(merge_wait_edges(wait_edges), ranks, producers)
 
 
 def workers_quiet(replica: Replica) -> float:

@@ -27,7 +27,7 @@ from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.cluster.walks import Walk, emptied, filtered, listed, ordered
 from gridlink.config.coupling import Coupling
 from gridlink.wire.messages import ANY
-from gridlink.wire.report import Wait, WaitEdge
+from gridlink.wire.report import Wait, WaitEdge, order_of_blame
 from gridlink.wire.status import CauseKind
 
 GRAVITY: list[CauseKind] = [
@@ -118,9 +118,10 @@ class WaitForGraph:
             yield 1
         couplings = self._view.couplings
         edges = [edge for edge in self._findings.wait_edges if edge.coupling in couplings]
-        if sum(len(edge.waiters) for edge in edges if _awaits_puts(edge)) > MOST_LINKS:
-            gravest = yield from self._one_for_each_get([*filter(_awaits_puts, edges)])
-            edges = [*filterfalse(_awaits_puts, edges), *gravest]
+        gets = [edge for edge in edges if edge.awaits_puts]
+        if sum(len(edge.waiters) for edge in gets) > MOST_LINKS:
+            edges = [edge for edge in edges if not edge.awaits_puts]
+            edges += yield from self._one_for_each_get(gets)
         for edge in sorted(edges, key=lambda h: h.coupling):  # a steady text
             yield from self._link(couplings[edge.coupling], edge)
         for waiter, wait in self._waits.items():
@@ -145,16 +146,10 @@ class WaitForGraph:
             yield 1 + len(edge.waiters) // _NAMES_AN_ITEM
         return kept
 
-    def _order_of_blame(self, coupling: Coupling, time: int, rank: int) -> tuple[int, float, int]:
-        """First a producer that is gone, then one that computes, then one that waits itself."""
-        report = self._ranks.get(key := (coupling.producer, rank))
-        if self._has_put(key, coupling.input.output, time):
-            return 4, 0.0, rank
-        if report and report.joined and not report.closed and report.away == 0:
-            return (3, 0.0, rank) if key in self._blocked else (2, -report.idle, rank)
-        if report and report.joined:
-            return (1 if report.closed else 0), -(report.away or 0.0), rank
-        return 1, 0.0, rank
+    def _order_of_blame(self, coupling: Coupling, time: int, rank: int) -> tuple[object, ...]:
+        """A producer that has put since its shard's report comes last."""
+        has_put = self._has_put(key := (coupling.producer, rank), coupling.input.output, time)
+        return has_put, order_of_blame(self._ranks.get(key)), rank
 
     def _shard_of(self, key: Rank) -> str:
         return self._registry.ranks(key[0]).shards[key[1]]
@@ -406,10 +401,6 @@ class Memory:
     """How long a life had waited for a step, in all its polls, when no rank was to blame."""
     advanced: dict[tuple[str, int, int, str, int], float] = field(default_factory=dict)
     """And how long when its answer last advanced. The stage that it was in may be over."""
-
-
-def _awaits_puts(edge: WaitEdge) -> bool:
-    return edge.call == "get" and bool(edge.blockers)
 
 
 def _urgency(root: Root) -> tuple[float, int, float, str, int, int]:
