@@ -16,3 +16,5 @@ Five machines come first, to try the steps.
 
 With 10,000 ranks on 500 machines, the dense run failed. One host shows a survey of 14 s as the likely cause, and that is mended. Does the same run now finish, with a machine destroyed?
 It failed only at that size, so it takes those 500 again.
+
+It ran, but did not get over the loss. The seeds' profiles showed two more costs, which are mended too. The same run is put to 500 machines once more.
