@@ -27,3 +27,11 @@ By default Slurm uses a ring for some fences and a tree for others, which may be
 | `SLURM_PMIX_FENCE=tree`, beside it | 0 | 1,550 |
 
 The first trial alone could have been chance, one time in eight. `SLURM_PMIX_DIRECT_CONN` changes how a step meets a lost node, so the fence was taken. Gridlink does not set it for users: a site chooses its fence, and the policy restarts such a rank.
+
+## A deadlock that status did not name
+
+`benchmarks.root_cause` once saw only "Nobody is held up" for 60 s, at a load of 200. Its ranks catch `Deadlock` and make the same get again. A get counts in a cycle only
+after 1.25 s, and the survey that finds the cycle ends those gets. So status named it only if its own survey was that one: in 2 of 14 looks, and in 2 of 15 with 0.7.0.
+
+The coordinator now remembers that a rank was in a deadlock, for as long as it stands at the same call. Such a cycle is named at once, in 14 of 14 looks after the first.
+It still raises only after 1.25 s, since a rank may follow the error with a brief poll.

@@ -5,12 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from gridlink import Deadlock, Timeout
+from gridlink.client import admin
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
 from tests.simulator.clock import sleep
 from tests.simulator.puppet import Puppet, joined, result
 from tests.simulator.scenario import FIELD, INPUT, OUTPUT, Scenario, component
-from tests.simulator.scripting import AIR, OCEAN, holding
+from tests.simulator.scripting import AIR, OCEAN, expect, holding
 from tests.simulator.world import World
 
 SIBLING = "air", 1
@@ -110,5 +111,33 @@ def test_nor_is_a_get_behind_a_put_that_far_has_yet_to_answer():
                 sleep(3)
             result(calls[1]), result(air.put(time)), result(calls[0])
         assert held
+
+    play(component(1, "air"), component(1, "ocean"), story)
+
+
+def test_status_names_a_deadlock_that_is_tried_again_until_a_rank_leaves_it():
+    errors = []
+
+    def insist(link):
+        for _ in range(6):
+            with pytest.raises(Deadlock) as caught:
+                link.get(INPUT, 0)
+            errors.append(caught.value)
+
+    def story(world, ocean, air):
+        def causes():
+            return [cause.kind for cause in admin.status(world.folder).causes]
+
+        calls = ocean.begin(insist), air.begin(insist)
+        expect(lambda: errors, 10)
+        while len(errors) < 10:
+            sleep(0.3)
+            assert causes() == ["deadlock"]
+        result(calls[0]), result(calls[1])
+        waiting = ocean.get(0)
+        with pytest.raises(Timeout):
+            result(air.begin(lambda link: link.get(INPUT, 0, 0.9)))
+        result(air.put(0)), result(waiting)
+        assert causes() == []
 
     play(component(1, "air"), component(1, "ocean"), story)

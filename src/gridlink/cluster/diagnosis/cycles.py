@@ -2,11 +2,13 @@
 
 A cycle is a deadlock only if every rank in it already stood where it does at the survey before. A
 rank between brief polls may yet do something else, so its cycle must last for `stalled`. One
-that polls several inputs is in a cycle only if none of them can come.
+that polls several inputs is in a cycle only if none of them can come. If ranks catch `Deadlock` and
+make the same calls again, their cycle is named at once, and raises when it has lasted as the first.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Mapping
+from dataclasses import dataclass
 
 from gridlink.cluster.diagnosis.root_cause import Rank, Root, Waiter
 from gridlink.cluster.metadata import ClusterMetadata
@@ -19,6 +21,15 @@ Standing = tuple[object, ...]
 """A life, what it waits for, and how far it has put and read. It is the same through all polls."""
 
 
+@dataclass(slots=True)
+class Stillness:
+    """What surveys know of a rank that keeps one standing."""
+
+    since: float
+    """How long its wait had lasted, when a survey first found it standing so."""
+    was_deadlocked: bool = False
+
+
 class CycleFinder:
     def __init__(
         self, view: ClusterMetadata, ranks: Mapping[Rank, RankReport], waits: Mapping[Waiter, Wait]
@@ -26,19 +37,21 @@ class CycleFinder:
         self._view, self._ranks, self._waits = view, ranks, waits
         self._still_for: dict[Waiter, float] = {}
         """Of those that an earlier survey found."""
+        self._stillness: dict[Waiter, Stillness] = {}
         self._ends: dict[object, Waiter] = {}
         """For a poll, the get that its rank would leave off if the poll's read came."""
 
-    def compare(self, earlier: Mapping[Standing, float]) -> Walk[dict[Standing, float]]:
-        """Gives how long each wait had lasted, when a survey first found its rank standing so."""
+    def compare(self, earlier: Mapping[Standing, Stillness]) -> Walk[dict[Standing, Stillness]]:
+        """Gives what the next survey is to compare its waits with."""
         still = {}
         for waiter, wait in self._waits.items():
             for name in wait.others:
                 self._ends[Waiter(waiter.key, name)] = waiter
             standing = _standing(self._ranks[waiter.key], wait)
-            since = still[standing] = min(earlier.get(standing, wait.seconds), wait.seconds)
-            if standing in earlier:
-                self._still_for[waiter] = wait.seconds - wait.unasked - since
+            if known := earlier.get(standing):
+                known.since = min(known.since, wait.seconds)
+                self._still_for[waiter] = wait.seconds - wait.unasked - known.since
+            still[standing] = self._stillness[waiter] = known or Stillness(wait.seconds)
             yield 1
         return still
 
@@ -60,6 +73,9 @@ class CycleFinder:
                     yield 1
                 if node in path:
                     cycle = list(path)[path[node] :]
+                    for each in cycle if error == "Deadlock" else ():
+                        if isinstance(each, Waiter):
+                            self._stillness[each].was_deadlocked = True
                     yield from claim(self._root(cycle, error), cycle)
 
         yield from search(needs, self._is_deadlocked, "Deadlock")
@@ -70,6 +86,11 @@ class CycleFinder:
                 edges |= {root: self._polls_of(root) for root in some if isinstance(root, Root)}
                 yield len(some)
             yield from search(edges, self._is_stalled, "PeerStalled")
+        if (yield from filtered(self._tries_again, self._still_for)):
+            yield from search(needs, self._tries_again, "")
+
+    def _tries_again(self, waiter: Waiter) -> bool:
+        return self._stillness[waiter].was_deadlocked and not self._is_polling(waiter)
 
     def _is_polling(self, waiter: Waiter) -> bool:
         return bool(waiter.poll) or self._waits[waiter].may_go_on
@@ -92,6 +113,7 @@ class CycleFinder:
         return [Waiter(key, wait.name) for wait in report.polls if wait.unasked < stalled]
 
     def _root(self, nodes: list[object], error: str) -> Root:
+        """With no `error`, the cycle is only named."""
         cycle = [node for node in nodes if isinstance(node, Waiter)]
         at = cycle.index(min(cycle))
         cycle = cycle[at:] + cycle[:at]
@@ -99,6 +121,8 @@ class CycleFinder:
         first, time = cycle[0].key, self._waits[cycle[0]].time
         chain = ", which waits for ".join([*steps[1:], _name(first)])
         text = f"deadlock: {steps[0]} waits for {chain}. {self._way_out(cycle)}"
+        if not error:
+            return Root("deadlock", *first, time, text)
         return Root("deadlock", *first, time, text, Failure(error, text, *first, time), 0)
 
     def _way_out(self, cycle: list[Waiter]) -> str:

@@ -19,7 +19,14 @@ from operator import itemgetter
 
 from msgspec.structs import replace
 
-from gridlink.cluster.diagnosis.cycles import CycleFinder, Edges, Standing, is_overdue, reverse
+from gridlink.cluster.diagnosis.cycles import (
+    CycleFinder,
+    Edges,
+    Standing,
+    Stillness,
+    is_overdue,
+    reverse,
+)
 from gridlink.cluster.diagnosis.next_cut import awaited_ranks
 from gridlink.cluster.diagnosis.root_cause import Findings, Rank, Root, RootCauseClassifier, Waiter
 from gridlink.cluster.metadata import ClusterMetadata
@@ -396,7 +403,7 @@ class WaitForGraph:
 class Memory:
     """What one survey leaves for the next."""
 
-    still: dict[Standing, float] = field(default_factory=dict)
+    still: dict[Standing, Stillness] = field(default_factory=dict)
     unexplained: dict[tuple[str, int, int, str, int], float] = field(default_factory=dict)
     """How long a life had waited for a step, in all its polls, when no rank was to blame."""
     advanced: dict[tuple[str, int, int, str, int], float] = field(default_factory=dict)
