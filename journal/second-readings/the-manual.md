@@ -44,6 +44,9 @@ change in the release's last hour, for a failure that one key avoids.
 
 The figures of ensembles.md, levels.md and stations.md agree with their journal entries, and are of this release.
 
+Six pages gave figures of 0.6.0 without saying so: combining.md, methods.md, monitoring.md, weights.md, oasis.md and fortran-and-c.md. `git log -S` showed that.
+Those that were not measured again now name their release. The stalls in failures.md had no runs in the journal, except the slow node's.
+
 ## Not checked
 
 - Nothing was run of etcd.md, of `--share`, of the nodes' rows in failures.md, of the archive's rare cases, or of the Fortran, C and OASIS pages. Their thresholds were compared with constants only.
