@@ -3,6 +3,8 @@
 import pytest
 
 from gridlink.client import admin
+from gridlink.cluster import share_facts
+from gridlink.cluster.diagnosis import stragglers
 from gridlink.cluster.policy import shares
 from gridlink.config.spec import RunSpec
 from gridlink.wire import messages as m
@@ -92,6 +94,20 @@ def test_a_silent_machine_is_replaced_once_the_wait_has_cost_as_much_as_a_restar
     world = job(story, steps=step + 6)
     assert (world.launcher.status, world.ranks[RANK].machine) == (0, "s0")
     assert world.launcher.starts["ocean", 0] == 1
+
+
+def test_one_survey_is_enough_if_none_of_its_ranks_is_connected(monkeypatch):
+    """A large run's surveys take seconds each."""
+
+    def story(world):
+        reach(world, 2)
+        lose(world, MACHINE)
+        assert seconds_until_replaced(world) < 0.3 * LOST
+
+    monkeypatch.setattr(share_facts, "_FIRST_SURVEY", 0.2)
+    monkeypatch.setattr(share_facts, "_SURVEYS", 0.15)
+    monkeypatch.setattr(stragglers, "_WINDOWS", 0.1)
+    assert job(story, steps=8).launcher.status == 0
 
 
 def test_one_whose_processes_have_ended_is_waited_for_only_until_they_could_be_back():

@@ -195,7 +195,7 @@ class ShareFacts:
             has_come=absence.came,
             is_dead=bool(broker and life and brokers.gone(broker.card.holder)),
             has_hung_up=life in brokers.dropped_out,
-            is_compared=absence.surveys > 1 or is_done or not absence.ranks,
+            is_compared=absence.is_compared or is_done or not absence.ranks,
             is_done=is_done or not (absence.ranks if absence.came else needed),
             is_missed=not absence.closed.issuperset(needed),
             called_ago=now - self._called.get(share, (0, -inf))[1],
@@ -274,18 +274,19 @@ class ShareFacts:
 class _Absence:
     def __init__(self, since: float, ranks: list[Rank], came: bool) -> None:
         self.since, self.ranks, self.came = since, ranks, came
-        self.surveys = 0
+        self.is_compared = False
         self.closed: set[Rank] = set()
         self._positions: dict[tuple[str, int, int], object] = {}
 
     def note(self, ranks: list[RankStatus], now: float) -> None:
         """Only a call shows life. An open connection outlasts a dead machine."""
-        before, self.surveys = self._positions, self.surveys + 1
+        before = self._positions
         self._positions = {
             (each.component, each.rank, each.life): (each.outputs, each.inputs)
             for each in ranks
             if each.state in ("running", "waiting")
         }
+        self.is_compared |= bool(before) or not self._positions
         if any(own != before.get(key, own) for key, own in self._positions.items()):
             self.since = now
         closed = (each for each in ranks if each.state == "closed" and not each.replaced)

@@ -97,7 +97,7 @@ class AbsentShare:
     has_hung_up: bool
     """Its broker's connection was closed. So that process has ended, and is not merely cut off."""
     is_compared: bool
-    """Two surveys have been taken since it went, so its ranks' calls would have shown."""
+    """Its ranks' calls would have shown: two surveys were compared, or one found none connected."""
     is_done: bool
     is_missed: bool
     """It has a rank that has neither closed nor been detached."""
