@@ -184,7 +184,7 @@ def _restart(turn: Turn, tasks: list[TaskRecord]) -> None:
     for task in tasks:
         task.is_doomed = True
         if task.state == "started":
-            turn.say(f"Restarting {task.component}, whose ranks on another machine start again.")
+            turn.say(f"Restarting {task.component}, which had ranks on that machine.")
             turn.restart(task)
 
 
