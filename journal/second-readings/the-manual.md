@@ -21,8 +21,8 @@ promise, limit and figure agree with the code, and was a true limit lost? It fou
 | Three idle jobs end a chain | Also under `--share`, as 0.7.0's page had said | The old page |
 
 The first row makes a promise weaker on paper. Restarting every stand-in would be better, and the stand-in itself can go on from `next_time`. But `can_restart`
-has some twenty users, among them the policy for power cuts, spares and time limits, and a stand-in that must widen its mask relies on ending the job. That was too much to
-change in the release's last hour, for a failure that one key avoids.
+has some twenty users, among them the policy for power cuts, spares and time limits. That seemed too much to change just before a release, for a failure
+that one key avoids. It was not tried.
 
 ## What was checked, and found right
 
