@@ -137,3 +137,19 @@ The simulator's older worlds still restart ranks by themselves. Their faults cho
 
 A share reports one machine, so the rule for a user's workstation applied to it, and a crash that repeated ended the job at once. It now gets the pause too.
 With three real shares, with and without `together`, a rank that crashed twice alike went on at its third try, and one that always crashed gave 1 on every machine after three.
+
+## What is left of 0.7.0's hangs and needless failures
+
+| Entry | State |
+| --- | --- |
+| Ranks that had detached | A rank that has left is spared by restarts. Two cases stay open: reads after its last checkpoint under `mpirun`, and siblings that were started by hand after an edit |
+| A task that Slurm fails to launch | [Mended where Gridlink calls `srun`](bugs/record4-srun-outlives-a-failed-launch.md) |
+| The unexplained wait under `together` | Not seen in six Slurm jobs of 20 faults each, three of them with a second crash amid each recovery. The worst stall was 12 s. No cause was found, so it stays listed |
+| A slow shutdown of the first node | Open. It looks like `scancel --signal` |
+| A damaged stamp | [Mended](restored-disks.md#a-damaged-stamp) |
+| Copies, renames and the leftover voter | Renames go on unasked, and a restore needs `gridlink adopt`. The refusals of a live run's copy stay |
+| A producer is awaited after an edit | Open. [Joining for it was built and undone](bugs/experiments-21-steps-wait-for-their-producer.md): a sound fix changes the protocol |
+| A false `Deadlock` | Open for timeouts of 10 s or more. To leave every get with a timeout out of cycles would make [true deadlocks wait](bugs/guards21-01-false-deadlock-of-polls.md) for `stalled` |
+| A broker's long turn | Open [in part](bugs/k35-long-turns.md) |
+| A slow third disk | [Kept](bugs/reads31-01-a-slow-third-disk-slows-every-put.md), since doing without it could lose data |
+| An OASIS model's replay | Open. It would be [a new feature](bugs/clients20-10-oasis-replay.md) |
