@@ -127,8 +127,9 @@ class WriteBatcher:
         self._is_acting = True
         try:
             yield from self.publish(batch)
-            for action in actions:
-                action()
+            actions.reverse()
+            while actions:  # Each is freed as it is done.
+                actions.pop()()
                 yield _ITEMS_AN_ACTION
         finally:
             self._is_acting = False

@@ -1,5 +1,6 @@
 """Requests for the coordinator, which any broker relays, and their answers."""
 
+import zlib
 from typing import Literal
 
 from msgspec import Struct, msgpack
@@ -268,9 +269,15 @@ class GetStatusReply(Reply):
     pages: list[bytes]
     """The ranks, encoded already, so that a broker passes them on without looking at each."""
 
+    @staticmethod
+    def page_of(ranks: list[RankStatus]) -> bytes:
+        return zlib.compress(msgpack.encode(ranks), 1)
+
     @property
     def status(self) -> Status:
-        pages = (msgpack.decode(page, type=list[RankStatus]) for page in self.pages)
+        pages = (
+            msgpack.decode(zlib.decompress(page), type=list[RankStatus]) for page in self.pages
+        )
         return replace(self.rest, ranks=[rank for page in pages for rank in page])
 
 
