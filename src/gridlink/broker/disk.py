@@ -9,7 +9,7 @@ import stat
 import threading
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -140,8 +140,9 @@ class FolderDisk:
             chunks = [*chunks, _ZEROS[:offset]]
         # One call is quicker than two, and some disks then need not flush their whole cache.
         # One sync of all that the page cache has taken would show no progress.
-        file = log.synced if size <= _STAGE or not log.direct else log.file
-        log.size = max(log.size, self._stream(file.descriptor, offset, chunks))
+        longest = self._longest_write if log.direct else lambda: _STAGE
+        file = log.synced if size <= longest() or not log.direct else log.file
+        log.size = max(log.size, self._stream(file.descriptor, offset, chunks, longest))
         if file is log.file:
             os.fdatasync(file.descriptor)
         if not offset:
@@ -211,6 +212,10 @@ class FolderDisk:
         if size:
             self._stepped_at = step.began
 
+    def _longest_write(self) -> int:
+        """The most bytes for the next write that goes past the page cache."""
+        return _STAGE
+
     def _create(self, shard: str, number: int) -> _OpenFile:
         path = str(self._file(shard, number))
         file = SharedFile(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
@@ -226,25 +231,28 @@ class FolderDisk:
         log = self._open[shard, number] = _OpenFile(file, synced, status, path, direct)
         return log
 
-    def _stream(self, descriptor: int, offset: int, chunks: Sequence[Chunk]) -> int:
+    def _stream(
+        self, descriptor: int, offset: int, chunks: Sequence[Chunk], longest: Callable[[], int]
+    ) -> int:
         """Write by way of aligned memory, and give the offset of the end."""
         try:
             memory = self._stages.pop()
         except IndexError:
             memory = aligned_memory(_STAGE)
-        stage, filled = memoryview(memory), 0
+        stage, filled = memoryview(memory)[: longest()], 0
         for chunk in chunks:
             rest = memoryview(chunk) if isinstance(chunk, bytes) else chunk.data
             while rest:
-                part, rest = rest[: _STAGE - filled], rest[_STAGE - filled :]
+                part, rest = rest[: len(stage) - filled], rest[len(stage) - filled :]
                 if len(part) < _LONG_COPY:
                     stage[filled : filled + len(part)] = part
                 else:
                     np.frombuffer(stage, np.uint8, len(part), filled)[:] = part
                 filled += len(part)
-                if filled == _STAGE:
+                if filled == len(stage):
                     self._step(filled)
                     offset, filled = _write_all(descriptor, stage, offset), 0
+                    stage = memoryview(memory)[: longest()]
         self._step(filled)
         offset = _write_all(descriptor, stage[:filled], offset)
         self._stages.append(memory)

@@ -190,7 +190,7 @@ class Server:
         map_index.look_in(folder.path)
         self._pools = {name: ThreadPoolExecutor(size, name) for name, size in sizes.items()}
         self._disk = OwnDisk(folder, card.name, lambda: self._hello.run, card.heir)
-        horizons, marks = self._disk.beside(".horizons"), MarkFiles(self._disk)
+        horizons, marks = self._disk.horizons(), MarkFiles(self._disk)
         self._kept = RecordsFile(self, self._disk) if terms else None
         self.node = Node(
             self,

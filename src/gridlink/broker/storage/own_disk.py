@@ -3,8 +3,11 @@
 import errno
 import os
 import threading
+import time
+from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,6 +21,11 @@ from gridlink.wire import heirs, stamp
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import Identity
 from gridlink.wire.lines import NamedFile
+
+SHORT_WRITE = 64 << 10
+_BUSY_WRITES, _BUSY_SECONDS = 8, 1.0
+"""While horizons are written so often, gets are waiting for each. They would queue behind a long
+write, so those are cut into short ones (journal/the-default-reader.md)."""
 
 
 class OwnDisk(FolderDisk):
@@ -35,6 +43,8 @@ class OwnDisk(FolderDisk):
         self._has_mended_stamp = False
         self._turn = threading.Lock()
         self._free = LastAnswer(super().free)
+        self._horizons_written = deque([-inf] * _BUSY_WRITES, _BUSY_WRITES)
+        """When the last writes of horizons began."""
 
     @property
     def _path(self) -> Path:
@@ -47,6 +57,9 @@ class OwnDisk(FolderDisk):
     def beside(self, suffix: str) -> FolderDisk:
         """The same folder, for files of another kind."""
         return _Beside(self, suffix)
+
+    def horizons(self) -> FolderDisk:
+        return _Horizons(self, ".horizons")
 
     def put_files(self) -> PutFiles:
         return _PutFiles(self, ".puts")
@@ -64,6 +77,10 @@ class OwnDisk(FolderDisk):
 
     def free(self) -> int:
         return self._free()
+
+    def _longest_write(self) -> int:
+        is_awaited = time.monotonic() < self._horizons_written[0] + _BUSY_SECONDS
+        return SHORT_WRITE if is_awaited else super()._longest_write()
 
     def stamp(self) -> None:
         """Raises `ConfigError` if another run's disk is in its place, or an heir has taken it."""
@@ -128,6 +145,12 @@ class _Beside(FolderDisk):
         self._own.require_own()
         super().remove(shard, numbers)
         sync_folder(self._path)
+
+
+class _Horizons(_Beside):
+    def write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
+        self._own._horizons_written.append(time.monotonic())
+        super().write(shard, number, offset, chunks)
 
 
 class _PutFiles(_Beside):
