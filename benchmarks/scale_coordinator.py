@@ -423,7 +423,8 @@ def main() -> None:
     world.run("end", _all_of(brokers, "has_ended"))
     told = world.now() + 2
     world.run("its news", lambda: world.now() > told)
-    job(options, next_job, "resumed")
+    world, brokers = job(options, next_job, "resumed")
+    world.run("its claims", _all_of(brokers, "claimed"))
 
 
 if __name__ == "__main__":

@@ -137,6 +137,7 @@ Read these first, in this order. The sections below list every entry, by subject
 - [No rank or broker holds the whole grid](no-rank-holds-the-grid.md)
 - [A shard has few partners, whatever its inputs' options](few-partners.md)
 - [Work that plans repeated](work-that-plans-repeated.md)
+- [The limits of scale, on one host](limits-on-one-host.md)
 - [What broke on the way to a thousand brokers](scale.md)
 - [Starting and ending a thousand machines](starting-and-ending.md)
 - [Quiet machines, checkpoints and the start](quiet.md)
@@ -282,6 +283,7 @@ Read these first, in this order. The sections below list every entry, by subject
 | [reduced-by-the-grids-size](paths/reduced-by-the-grids-size.patch) | [A reduced grid is refused if one rank's rows all line up](bugs/methods-03-reduced-grid-in-bands.md) |
 | [relays](paths/relays.patch) | [Two hops for dense schedules](two-hops.md) |
 | [rounded-rims-go-to-their-source](paths/rounded-rims-go-to-their-source.patch) | [Edges that differ by single precision](single-precision-edges.md) |
+| [rows-first](paths/rows-first.patch) | [Rows before their piece](rows-before-their-piece.md) |
 | [shared-bounds](paths/shared-bounds.patch) | [Searching for spent files](searching-for-spent-files.md) |
 | [slivers-left-out](paths/slivers-left-out.patch) | [Edges that differ by single precision](single-precision-edges.md) |
 | [spread-far-copies](paths/spread-far-copies.patch) | [The new step on separate machines](separate-machines.md) |
@@ -289,6 +291,7 @@ Read these first, in this order. The sections below list every entry, by subject
 | [step-rounds](paths/step-rounds.patch) | [Three ways to win back the step](three-designs-of-the-step.md) |
 | [straight-edges](paths/straight-edges.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
 | [strays-by-the-runs-corners](paths/strays-by-the-runs-corners.patch) | [`conserve` after a runoff map](bugs/methods-08-conserve-after-a-runoff-map.md) |
+| [sums-up-a-tree](paths/sums-up-a-tree.patch) | [A shard has few partners](few-partners.md) |
 | [ties-and-seams-as-in-oasis](paths/ties-and-seams-as-in-oasis.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
 | [timing-and-tracing-one-host](paths/timing-and-tracing-one-host.patch) | [The step's figures](step-figures.md), [Where the time goes](where-the-time-goes.md) |
 | [tracing-the-second-table](paths/tracing-the-second-table.patch) | [Where the time goes](where-the-time-goes.md) |

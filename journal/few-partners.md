@@ -57,8 +57,23 @@ It is as in 0.7.0: 54, 88 and 168 connections on 36, 64 and 144 machines, and 33
 
 Every reader needs the integrals of every piece before it can finish a frame, and they travel in each producer's bundle. So here the partners are real, and narrowing them would change values.
 The roofline is a tree: the sums are exact, so their order does not matter, and a fan of 32 needs two hops up and two down for 1,000 machines.
-But a tree's inner nodes hold state for each read, which a failover must rebuild, and their cursors must hold back every producer. That is a new part of the protocol, to be modelled first. It was not attempted.
-One cheaper step is known. A `budget` already gathers every piece's sums at one shard, and that shard could serve the totals to the readers. Then one broker has all partners, and the others one more.
+But a tree's inner nodes hold state for each read, which a failover must rebuild, and their cursors must hold back every producer. That is a new part of the protocol, to be modelled first.
+
+[A trial](paths/sums-up-a-tree.patch) shows what it would gain. The *producer's* shards add their sums up a tree with a fan of 8, and get the total back. Each then puts the total behind its bundles,
+which go only to its neighbours. So the consumer's side hardly changes. The twelve tests of `conserve`'s values passed.
+
+| A middling broker, on 64 and 144 machines | Connections | Segments in a step | Its ms | Growth, as a power |
+| --- | --- | --- | --- | --- |
+| As released | 88, 168 | 52, 112 | 5.8, 9.2 | 0.94 |
+| The trial | 40, 40 | 20, 20 | 4.2, 7.9 | 0.00 |
+
+Each is one run on a busy host. The trial was not kept, since it is right only while nothing fails:
+
+- A shard frees its pieces once its own neighbours have read them. If a distant reader then reads that step again, nobody can make the total. Totals would have to be saved on two holders, with the pieces.
+- After a failover, nothing is sent to a parent or a child again.
+- A shard that no consumer pulls from never adds its part.
+- A get that waits for a distant rank is blamed on the brokers. Checkpoints and lost reads would not know that it rests on that rank's puts.
+- Stored plans have the old partners, and would add up each total several times, or miss parts.
 
 ## Totals with no `strays`
 

@@ -11,7 +11,7 @@ Weak-scaling runs of 0.7.0 showed four costs that grew with the whole grid, thou
 | Every rank with a `budget` and a grid file holds | 216 | 0.2 | 1 | The same |
 | A rank with scattered cells touches, of the run's copy | 80 | 0 | 1 | The same |
 | Every consumer broker reads of a map | 159 | 0 | 15 | 0 |
-| **The one rank that first reads a grid file holds** | 187 | **187** | 2 | The mask's bit |
+| **The one rank that first reads a grid file holds** | 187 | **96** | 2 | The mask's bit |
 
 Each figure is a difference of two single runs, on a busy host. The archiver's are from 0.5 and 2 million polygons, with 250,000 for each rank.
 
@@ -89,7 +89,10 @@ files, and its broker's 5.5. The first file came 52 s after the joins.
 
 ## The miss: the first reader of a grid file
 
-One rank, in a run's first job, still takes 187 bytes a cell: 3.4 GB at 18 million, which fits the node. The grid itself is 80 of them.
+One rank, in a run's first job, still takes 96 bytes a cell: 1.7 GB at 18 million. The grid itself is 80 of them.
+
+It took 187. A trace of its allocations showed 80 for `Grid.polygons`, which copies what a user gives it, and 16 for a second index and for faults as 64-bit numbers.
+The readers now hand their arrays over. The digests are the same.
 
 Reading in batches was designed for SCRIP, and not built. These are decided from the whole file, and each changes the digest or a refusal: units that are not stated, the number of corners in use, whether centres
 count, the unit of areas, whether the grid is reduced, and whether centres are astray. A second reader that gives way whenever one of those is in doubt would repeat all those rules, and would give way on most global grids,

@@ -44,3 +44,21 @@ had two versions and no run got stuck. Four variants showed what it needs, and w
 The last two rows are the price. `keep-first` would have to turn it off. And "nothing that a consumer sees can be lost with one
 machine" would weaken to "nothing that it sees can differ later, short of a rewind". Spreading the copies gains nearly as much, and
 keeps the promise. The option was taken out of the model, which describes only what is built.
+
+## A trial in the real step
+
+Under `recover = "together"`, a lost rank rewinds the run anyway, so the price may be none. [A patch](paths/rows-first.patch) tries the gain, with no model and no faults. Python makes its puts.
+
+Two machines of 16 ranks share one link. The ocean's copy is 16 times its rows, and needs 79 ms at 700 Mbit/s and 553 at 100. Puts use `wait=False`. Each row is one run.
+
+| | The air has its frames after, ms | The share of the copy's time that they wait for |
+| --- | --- | --- |
+| As released | 105–120; 662–676 | 1.17–1.21 |
+| The rank commits, and then sends its piece at once | 113; 677 | 1.19 |
+| The rank commits, and sends its piece only when it awaits the receipt | 30; 233 | 0.43 |
+
+The aim was 0.3, and the roofline is 1/16. The wrong guess was that the order would be enough. One stream of rows shares the link with 16 of pieces, each as large as it, so all end together.
+The copy must *wait* for the rows. In the last row it probably still competes, since an ocean rank has its own frame, and so sends its piece, before the air has all its rows.
+
+It was not kept. A rank cannot tell when its shard's rows have gone, so that needs a new signal. The weaker invariant would have to be modelled, and built in C too. And the link carries the same bytes, so it
+gains only where the models compute while the copy travels. It was not tried on separate machines.

@@ -95,7 +95,7 @@ So a job with only one cut still runs until `--stop-before`. The pace is not sto
 - `join` and `attach` outwait `ESTALE`. A trial failed each of a join's 27 file calls in turn, and every join went through.
 - A failed `squeue` no longer passes for the end of another job.
 - OASIS's last `flock` is an `fcntl` lock, which reaches other nodes on GPFS.
-- A node that misses a network which others reach dials again. If it still cannot, the log names it. `doctor` does not yet time many streams, or check the neighbour table.
+- A node that misses a network which others reach dials again. If it still cannot, the log names it. `doctor` times 16 streams at once besides one, and checks the neighbour table.
 
 ## Checked
 

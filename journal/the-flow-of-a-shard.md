@@ -69,6 +69,20 @@ With about 80 ranks to a broker, on a quarter of the job, the brokers' processor
 
 So the next gains are in the bytes of the second copy, and in far's Python for each put and get. Far still takes those in at every turn.
 
+## A dense step with few control messages
+
+The guess was that pulls and cursors are most of what a partner still costs. So a trial had a window of 24 reads and `max_behind = 16`, which gives a stride of 8 where it is 2. Three runs each, in turns, on a disturbed host:
+
+| With 16 partners; with 64 | Segments in a step | The main thread, ms | All threads, µs for each further partner |
+| --- | --- | --- | --- |
+| As released | 37–39; 112–118 | 5.1, 3.7, 2.8; 9.1, 12.1, 7.9 | 126, 278, 167 |
+| The trial | 30–32; 88–94 | 1.9, 3.7, 2.8; 6.1, 7.7, 8.2 | 245, 181, 235 |
+
+It gained nothing that shows, so pulls that stand for good would not reach the aim of 60 either. Bare sockets take 20–23 µs for a bundle each way, on a like host.
+
+A profile with 48 partners was taken on so overloaded a host that it mostly shows ticks. But it shows two walks that grow as the square of the partners, with 4% of the samples between them.
+`send_due` looks at every order whenever a bundle lands, and `committed` at every lane in each turn. Neither was changed. They are the first to try at 500 partners.
+
 ## Choices
 
 | Question | Options | Chosen, and why |

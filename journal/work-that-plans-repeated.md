@@ -15,6 +15,10 @@ and sharing them can at best bring ten inputs to 1 + 9 × 0.35, or about four ti
 
 Only a shard with several inputs between the same grids keeps anything, for 30 s and up to 8 million entries. What remains is the tables, which each input needs of its own.
 
+A profile of the ten inputs then showed a quarter of the consumer's planning in deflating send tables, and half of the producer's main thread in inflating them. Weights between polygons hardly shrink.
+An array of floats is now deflated only if a sample of it halves. That, and the cheaper gathers below, took the ratio from 3.3, 3.5 and 2.8 to 3.0, 2.9 and 2.7, in turns. The ten inputs took 5.9, 7.7 and 5.9 s
+before, and 5.4, 4.4 and 4.1 after. The two changes were not timed apart. On a busier host the ratio was still 3.6, so **the aim is not met reliably**.
+
 ## A row of centres on a pole
 
 `nearest` and `distance` settle a tie by asking the tree for ever more neighbours. With 3,600 sources on the pole, 3,600 targets each asked for 8,192: 2,696 MB and 7.2 s for 7,200 cells.
@@ -36,3 +40,16 @@ The plan has the same bytes before and after.
 
 That is one run each, on a busy host. It leaves out the footprint, and the copies that encode, send and load a plan of 103 MB. A whole broker's serial time, with 32 ranks, was 4.3 and 4.5 µs before and 3.4 after.
 0.7.0's was 8–9, with 128 ranks. **The aim is missed.** The rest is a dozen passes of 0.05–0.15 µs each. Planning each rank as a tile would share those out too, but lanes are chosen for a whole shard, and tiles are only spliced for bundles.
+
+A last round followed a profile of a whole broker. The tree of boxes, the numbering of sources and masked copies of cells went to the threads, and an operator's entries take one pass where they took three.
+The plan has the same bytes.
+
+| µs a cell | Before | After |
+| --- | --- | --- |
+| The planning thread's own time, for query, answer and plan; two runs in turns, at a load of 57 | 2.0, 2.0 | 1.3, 1.2 |
+| The same with 16 threads | 1.5, 1.4 | 1.0, 1.1 |
+| Wall time with 8 threads; with 16 | 7.1, 6.2; 6.2, 5.8 | 5.0, 4.3; 5.6, 5.6 |
+| A whole broker's serial time, with 128 ranks; three runs in turns, also with less deflating | 10.0, 4.5, 3.9 | 4.1, 3.6, 3.4 |
+
+The 10.0 was a cold first run. The figure counts the busiest thread at each moment, so it includes an eighth of the work that is shared out. The broker works for 12–14 s in all.
+So even with nothing serial, it would be 1.5–1.7, and the aim needs less work, not more threads.
