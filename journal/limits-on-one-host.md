@@ -4,7 +4,7 @@
 
 The figures are counts and processor time. Those with three values are three runs, and the others are one. The hosts had 32 cores and were busy with other work,
 which inflates processor time: the same probe's runs differ by up to twofold. *Missed* means that at least one run missed the aim.
-They are of the code between `96cea93c` and `470e1809`. A probe was run again after each change that it measures.
+They are of the code between `96cea93c` and `470e1809`. The rows for 4 to 16 machines are of the first.
 
 | Limit | 0.7.0 | Aim | Now | |
 | --- | --- | --- | --- | --- |
