@@ -140,6 +140,9 @@ class Launcher(ABC):
         """Go back to the latest cut, unless another launcher just has. Gives the cut."""
         return admin.rewind(self.folder, None, by_itself=True)[0]
 
+    def losses(self, timeout: float) -> m.Losses:
+        return admin.losses(self.folder, timeout, self._via)
+
     def ranks(self, tasks: Iterable[Task]) -> dict[str, list[int]]:
         ranks: dict[str, list[int]] = {}
         for task in tasks:

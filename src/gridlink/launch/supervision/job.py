@@ -349,7 +349,7 @@ class Job(ABC):
     def _is_only_slow(self) -> bool:
         """Whether there is a coordinator, which may be waiting for its disk."""
         with suppress(GridlinkError):
-            return admin.losses(self._launcher.folder, CAUSE_PATIENCE, self._launcher._via).quorum
+            return self._launcher.losses(CAUSE_PATIENCE).quorum
         return False
 
     def _mind_the_run(self) -> None:
