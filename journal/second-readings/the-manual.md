@@ -54,3 +54,4 @@ Those that were not measured again now name their release. The stalls in failure
 - python.md's rows on final detaches, interrupts and threads, and on vouching by a get, were only compared with their earlier wording.
 - The other known issues that have no test were not reproduced.
 - A sentence that both releases' manuals have wrong would be found only if a run or a constant met it, as the stand-in's did.
+- README's figures, performance.md and scale.md were being rewritten. Only their earlier text was read, and its faults were passed on. No figure was measured again for this reading.
