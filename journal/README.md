@@ -73,6 +73,7 @@ Read these first, in this order. The sections below list every entry, by subject
 - [Nothing final rests on unsynced puts](nothing-final-on-unsynced-puts.md)
 - [Writing a put in a job without a sync](rings.md)
 - [Bases: writing over a log of puts without a sync](bases.md)
+- [What a job adds to the step](what-a-job-adds.md)
 - [Searching for spent files](searching-for-spent-files.md)
 - [A memory budget that follows the machine](short-memory.md)
 - [An error from the file system proves nothing](file-system-errors.md)
@@ -257,6 +258,7 @@ Read these first, in this order. The sections below list every entry, by subject
 | [frames-encoded-once](paths/frames-encoded-once.patch) | [The rank's side of the usual step](the-usual-get.md) |
 | [frames-over-out](paths/frames-over-out.patch) | [The rank's side of the usual step](the-usual-get.md) |
 | [fused-put-and-get](paths/fused-put-and-get.patch) | [Rebuilding the step](the-step.md) |
+| [horizons-on-a-native-thread](paths/horizons-on-a-native-thread.patch) | [What a get must wait for, when its reader has set nothing](the-default-reader.md) |
 | [layers-column-by-column](paths/layers-column-by-column.patch) | [Other levels](other-levels.md) |
 | [likeliest-laggard](paths/likeliest-laggard.patch) | [Where the step goes](where-the-step-goes.md) |
 | [more-guesses-from-cdos-history](paths/more-guesses-from-cdos-history.patch) | [Three guesses from CDO's history were undone](bugs/standins52-guesses-that-were-undone.md) |
@@ -296,6 +298,7 @@ Read these first, in this order. The sections below list every entry, by subject
 | [timing-and-tracing-one-host](paths/timing-and-tracing-one-host.patch) | [The step's figures](step-figures.md), [Where the time goes](where-the-time-goes.md) |
 | [tracing-the-second-table](paths/tracing-the-second-table.patch) | [Where the time goes](where-the-time-goes.md) |
 | [tracing-the-whole-job](paths/tracing-the-whole-job.patch) | [Where the time goes](where-the-time-goes.md) |
+| [trials-in-a-job](paths/trials-in-a-job.patch) | [What a job adds to the step](what-a-job-adds.md), [What a get must wait for, when its reader has set nothing](the-default-reader.md) |
 | [views-in-one-loop](paths/views-in-one-loop.patch) | [The step's seven misses](the-seven-misses.md) |
 | [views-refused-by-a-search](paths/views-refused-by-a-search.patch) | [Arrays that share memory](bugs/clients1-13-out-arrays-share-memory.md) |
 | [widen-at-once-for-a-missed-record](paths/widen-at-once-for-a-missed-record.patch) | [A wider mask changed reads, dropped others, and spoilt a recording](bugs/parts8-02-what-a-wider-mask-disturbs.md) |

@@ -50,7 +50,7 @@ So the native get alone took the step from 146 ms to 76. I had expected that to 
 5.3 writes a step where 2 would do. With gathering the write begins when the shard's last rank has its rows, and that rank never queues behind another write.
 
 Gathering delays the ranks that come early. That buys nothing in a long step, so it is used only while an input's batches come within 0.25 s of each other.
-A rank that is idle, or that comes only after another's get has returned, would cost each read 40 ms. So after four waits in vain there is only one in 10 s.
+A rank that is idle, or that comes only after another's get has returned, would cost each read 40 ms. So after a wait in vain, no batch waits for as long again as all waits have been in vain, up to 10 s.
 
 These figures are of a trial that always gathered, and had neither of those two bounds.
 
@@ -69,12 +69,51 @@ Medians of three runs of 96 steps, in turns, with the logs of puts as they now a
 | The same, with an archiver that prevents | 64 (64–68) | 1,095 | 2,879 |
 
 So `"prevent"` costs the models about 2 ms a step, which is within the noise. The default is no longer slower than 0.7.0's 109 ms, but it is far from the trial's 64, and slower
-even than the trial's 76 with no gathering. **The cause is not known,** and nothing was profiled. The two ran in different sandboxes, and on different commits.
+even than the trial's 76 with no gathering.
 
-- About 30 calls a step are not native, so some gets may wait over 0.25 s. A stall of the shared disk would do that, as when a file of horizons is begun anew every 128 records.
-- Waits in vain each cost 40 ms, and may pass from one model to the next. The trial gathered for only 24 steps at a time.
+### The causes
 
-Next, time `GATHERING` at 0, 0.01 and 0.04 in whole runs, and `MOST_BLOCKS` at 1,024. Print each step's time, and count the waits in vain.
+[A trace](paths/trials-in-a-job.patch) timed each call, batch and write, and followed the critical path back from the last get. It found two causes, and the first hid behind the mean.
+
+| Outside a job, ms a step | Steps 1 to 84, by dozens | The last dozen | All |
+| --- | --- | --- | --- |
+| The default | 69, 72, 70, 79, 65, 70, 71 | **258** | 94 |
+| The same, with every close put off for 1.5 s | 69, 68, 71, 73, 71, 72, 68 | 72 | 71 |
+| `"accept"` | | | 45 |
+
+1. **A close blocked the disk, which cost 24 ms of the mean.** The archiver's last read is ten steps before the models' last. Its close [has its sources sync their puts](nothing-final-on-unsynced-puts.md),
+   which is about 4 GB, in writes of 4 MiB from 48 holders. Each horizon's write queued behind those for up to 0.9 s. The trial had timed 24 steps at a time, and never the end. Any checkpoint or close would do the same.
+2. **Each record costs the brokers 1.2 ms of processor time, and each get a second sleep.** That is the other 25 ms. The disk is not the limit: it takes 41,000 synced writes a second from 62 threads, at 53 µs each.
+   But a batch wakes six threads in turn, each with cold caches, on cores that 30 ranks share. Its median is 5 ms, of which the write is 1. The critical path spends 32 ms of each step in the two batches,
+   and 11 more until their ranks run. With the messages and the gathering but no write, a step in a job took 69 ms, where `"accept"` took 65.
+
+My first guess was wrong. On a busy host, 60% of the batches fell in the 10 s of rest that four waits in vain then caused. On idle cores that rule cost only about 3 ms.
+
+### What each change gained alone
+
+Runs of 96 steps on 32 cores, in three sittings. A cell with several runs took turns with its neighbour. Times are in ms.
+
+| Change | Case | Without | With | Kept |
+| --- | --- | --- | --- | --- |
+| A rest only as long as the waits have been in vain | In a job | 104, 121, 111 | 108, 107, 108 | Yes. It is within the noise, but has no fixed 10 s |
+| **Long writes in parts of 64 KiB, while horizons are written often** | In a job: the last dozen steps | 168, and 149 to 172 in four other variants | 120, 108, 97, 98 | Yes |
+| The same, in parts of 256 KiB | Outside a job: the last dozen | 258 | 193 | |
+| In parts of 16 KiB | The same | 84 with 64 KiB | 87 | No. Closing took 3.2 s, against 2.2 |
+| Every close put off for 1.5 s | Outside a job | 94 | 71 | No. It only moves the sync past the timed steps, and slows every close. In a job it gave 103 for 102 |
+| **A native thread appends the records** | In a job | 95, 109, 93 | 86, 98, 89 | No: see below |
+| Its brokers' processor time | | 1,458, 1,468, 1,413 | 1,283, 1,351, 1,319 | |
+| A thread of Python for each log, with no pool | In a job | 95 | 90, with 1,283 in the brokers | No. It is one run |
+| Gathering for up to 0.1 s | In a job | 108, 107, 108 | 105, 107, 99 | No. A wait in vain would cost more |
+| That, with files of 1,024 records | In a job, with closes put off | 103 | 98 | No. It is within the noise |
+| One wake for all of a batch's ranks, by `FUTEX_REQUEUE` | The same | 103 | 100 | No |
+| Brokers without `SCHED_BATCH` | In a job | 107 | 106 | No |
+
+Short writes make a sync slower: from the last step to the last close took 1.4 to 1.7 s, against 0.7. They apply only while a broker writes eight records a second, and never to files that go through the page cache.
+
+[The native thread](paths/horizons-on-a-native-thread.patch) is finished, and passed the tests of disks and horizons. The host held its three rivals back more than it, so its gain is surely 130 ms of processor time, and perhaps 5 ms of the step.
+It was left out for its proof. The simulator does not drive it, and six fault tests spoil `os.pwritev`, which it goes round. The patch leads their faults to it, but nobody else had checked that.
+
+[The step's figures](step-figures.md) has the result.
 
 ## A stuck disk
 
@@ -87,4 +126,4 @@ A horizon far ahead on both disks, for use if only one is left, would need no co
 ## Not done
 
 - Merges, `between`, months and frames that are built ahead are still Python's gets, and each makes its own call to near.
-- A native writer would save most of the 0.75 ms. That is about 6 ms of the whole job's step.
+- A batch that never enters Python, on either holder. It would wake four threads, and could save up to 20 ms of the whole job's step.
