@@ -233,7 +233,7 @@ class WaitCollector:
             guests = _dead_guests(view, roots)
             diagnoses = yield from _diagnoses(roots, groups, guests, answers)
             if self._is_as_in(view):
-                self._act(roots, findings, guests)
+                self._act(roots, findings, self._not_back_since(registry, guests))
                 for broker, message in diagnoses.items():
                     broker.peer.send(message)
         if status:
@@ -262,6 +262,11 @@ class WaitCollector:
     def _is_as_in(self, snapshot: ClusterMetadata) -> bool:
         now, then = self._view.run, snapshot.run
         return (now.generation, now.history) == (then.generation, then.history)
+
+    def _not_back_since(self, snapshot: RankRegistry, guests: set[str]) -> set[str]:
+        """A new life may have joined while the survey was worked through."""
+        now = self._registry
+        return {name for name in guests if now.ranks(name).lives == snapshot.ranks(name).lives}
 
     def _act(self, roots: list[Root], findings: Findings, dead_guests: set[str]) -> None:
         gone = (findings.ranks.get((r.component, r.rank)) for r in roots if r.kind == "lost")
