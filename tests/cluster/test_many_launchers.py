@@ -10,12 +10,21 @@ import random
 from argparse import Namespace
 from collections import Counter
 
+import pytest
+
 from benchmarks import scale_coordinator
 from gridlink.cluster import walks
 from gridlink.cluster.diagnosis import status
 from gridlink.cluster.missing_machines import MissingMachines
 from gridlink.cluster.policy import table
 from gridlink.wire import messages as m
+
+
+@pytest.fixture(autouse=True)
+def collection_afterwards():
+    """A test may leave its coordinator amid a survey, which holds off the garbage collector."""
+    yield
+    gc.enable()
 
 
 def started(machines, ranks):
