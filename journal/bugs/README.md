@@ -571,6 +571,7 @@ A note is listed once, under the feature that fits its title best. Many touch se
 - [`down` deleted the only copy of carried steps](power-01-carryover-dropped-too-soon.md)
 - [A slow third disk slowed every synced put, and nothing named it (open in part)](reads31-01-a-slow-third-disk-slows-every-put.md)
 - [A far holder's slow disk slowed every get](reads31-06-a-slow-far-disk-slows-every-get.md)
+- [Polls can miss their error while surveys are long (open)](surveys-01-polls-between-long-surveys.md)
 - [An archiver did not go round a partition](record2-05-archiver-in-a-partition.md)
 - [One disk's damaged stamp refuses every later job](record6-a-damaged-stamp-refuses-every-job.md)
 - [The check of room counted a piece once for each of its readers](room-shared-pieces-counted-twice.md)
