@@ -258,7 +258,6 @@ Read these first, in this order. The sections below list every entry, by subject
 | [frames-encoded-once](paths/frames-encoded-once.patch) | [The rank's side of the usual step](the-usual-get.md) |
 | [frames-over-out](paths/frames-over-out.patch) | [The rank's side of the usual step](the-usual-get.md) |
 | [fused-put-and-get](paths/fused-put-and-get.patch) | [Rebuilding the step](the-step.md) |
-| [horizons-on-a-native-thread](paths/horizons-on-a-native-thread.patch) | [What a get must wait for, when its reader has set nothing](the-default-reader.md) |
 | [layers-column-by-column](paths/layers-column-by-column.patch) | [Other levels](other-levels.md) |
 | [likeliest-laggard](paths/likeliest-laggard.patch) | [Where the step goes](where-the-step-goes.md) |
 | [more-guesses-from-cdos-history](paths/more-guesses-from-cdos-history.patch) | [Three guesses from CDO's history were undone](bugs/standins52-guesses-that-were-undone.md) |

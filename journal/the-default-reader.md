@@ -100,7 +100,7 @@ Runs of 96 steps on 32 cores, in three sittings. A cell with several runs took t
 | The same, in parts of 256 KiB | Outside a job: the last dozen | 258 | 193 | |
 | In parts of 16 KiB | The same | 84 with 64 KiB | 87 | No. Closing took 3.2 s, against 2.2 |
 | Every close put off for 1.5 s | Outside a job | 94 | 71 | No. It only moves the sync past the timed steps, and slows every close. In a job it gave 103 for 102 |
-| **A native thread appends the records** | In a job | 95, 109, 93 | 86, 98, 89 | No: see below |
+| **A native thread appends the records** | In a job | 95, 109, 93 | 86, 98, 89 | Yes |
 | Its brokers' processor time | | 1,458, 1,468, 1,413 | 1,283, 1,351, 1,319 | |
 | A thread of Python for each log, with no pool | In a job | 95 | 90, with 1,283 in the brokers | No. It is one run |
 | Gathering for up to 0.1 s | In a job | 108, 107, 108 | 105, 107, 99 | No. A wait in vain would cost more |
@@ -110,8 +110,9 @@ Runs of 96 steps on 32 cores, in three sittings. A cell with several runs took t
 
 Short writes make a sync slower: from the last step to the last close took 1.4 to 1.7 s, against 0.7. They apply only while a broker writes eight records a second, and never to files that go through the page cache.
 
-[The native thread](paths/horizons-on-a-native-thread.patch) is finished, and passed the tests of disks and horizons. The host held its three rivals back more than it, so its gain is surely 130 ms of processor time, and perhaps 5 ms of the step.
-It was left out for its proof. The simulator does not drive it, and six fault tests spoil `os.pwritev`, which it goes round. The patch leads their faults to it, but nobody else had checked that.
+The host held the runs without the native thread back more than those with it. So its gain is surely 130 ms of processor time, and perhaps 5 ms of the step. A file's first record, its growth,
+and any append that has failed still go by the pool, so one piece of code judges every failure. The simulator's disks always take that way, and only tests on real files take the new one.
+Six fault tests spoil `os.pwritev`, which the thread goes round. `tests/support/disks/native_writes.py` leads their faults to it, and a second reader found them as strict as before.
 
 [The step's figures](step-figures.md) has the result.
 

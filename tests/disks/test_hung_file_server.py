@@ -3,9 +3,12 @@
 import pytest
 
 import gridlink
+from tests.support.disks.native_writes import NATIVE_WRITES
 from tests.support.stories import Pending, exchange, pair, put, read, table
 
-_HANGS = """
+_HANGS = (
+    NATIVE_WRITES
+    + """
 import io, os, time
 
 def hanging(real):
@@ -22,6 +25,7 @@ def hanging(real):
 
 os.pwritev, os.stat, os.statvfs, io.open = map(hanging, (os.pwritev, os.stat, os.statvfs, io.open))
 """
+)
 
 
 @pytest.mark.parametrize("brokers", [2, 3])

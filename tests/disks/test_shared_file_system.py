@@ -7,9 +7,12 @@ import pytest
 import gridlink
 from gridlink.client import admin
 from tests.harness import PATIENCE, wait_until
+from tests.support.disks.native_writes import NATIVE_WRITES
 from tests.support.stories import Pending, exchange, pair, put, read, table
 
-_FAULTS = """
+_FAULTS = (
+    NATIVE_WRITES
+    + """
 import errno, os, shutil, time
 
 def has(fault):
@@ -30,6 +33,7 @@ def disk_usage(path, real=shutil.disk_usage):
 
 has_met_it, os.pwritev, shutil.disk_usage = False, pwritev, disk_usage
 """
+)
 
 
 @pytest.fixture

@@ -1,9 +1,12 @@
 """A disk whose `fsync` never returns."""
 
 from tests.harness import cli, wait_until
+from tests.support.disks.native_writes import NATIVE_WRITES
 from tests.support.stories import exchange, pair, table
 
-_STUCK_WHILE_MARKED = """
+_STUCK_WHILE_MARKED = (
+    NATIVE_WRITES
+    + """
 import os, time
 
 def stuck(call):
@@ -17,6 +20,7 @@ def stuck(call):
 for name in ("fsync", "fdatasync", "pwritev"):
     setattr(os, name, stuck(getattr(os, name)))
 """
+)
 
 
 def stuck_run(story, tmp_path, monkeypatch, holder):

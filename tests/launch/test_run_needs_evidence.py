@@ -12,6 +12,7 @@ from gridlink.client import admin
 from gridlink.launch.local import is_alive
 from gridlink.wire.folder import RunFolder
 from tests.harness import PATIENCE, cli, gridlink_command, results, wait_until
+from tests.support.disks.native_writes import NATIVE_WRITES
 from tests.support.launch.lagging import LAGGING, only_the_viewer_is_left
 from tests.support.launch.runs import (
     EVERY_STEP,
@@ -23,7 +24,9 @@ from tests.support.launch.runs import (
 )
 from tests.support.launch.supervising import held_at, supervise
 
-FAILS_TO_WRITE = """
+FAILS_TO_WRITE = (
+    NATIVE_WRITES
+    + """
 import errno, os
 
 def pwritev(*arguments, real=os.pwritev):
@@ -33,6 +36,7 @@ def pwritev(*arguments, real=os.pwritev):
 
 os.pwritev = pwritev
 """
+)
 
 
 def test_a_component_that_swallows_an_outside_stop_has_not_finished(start_run):

@@ -111,6 +111,9 @@ class Disk:
             raise FileNotFoundError(errno.ENOENT, "No such file")
         return np.frombuffer(self.content[shard, number][offset : offset + size], np.uint8)
 
+    def lend(self, shard, number, end):
+        """Its files always have to grow."""
+
     def uncache(self, shard, number):
         pass
 

@@ -23,6 +23,7 @@ from gridlink.plan.disk_use import BLOCK, PREALLOCATED
 from gridlink.util.durable import sync_folder
 from gridlink.util.file_errors import confirmed
 from gridlink.wire.body import Buffer, SharedFile
+from gridlink.wire.lines import File
 
 Chunk = Buffer | bytes
 SLOWEST = 1e6
@@ -53,6 +54,12 @@ class Disk(Protocol):
         """Durably. At offset 0 it makes the file; any other is where the shard's last write ended.
 
         Zeros may follow the chunks.
+        """
+
+    def lend(self, shard: str, number: int, end: int) -> File | None:
+        """For a `Writer` to make the next write, which ends there. It is then durable by itself.
+
+        None if the file would have to grow. This does not block.
         """
 
     def read(self, shard: str, number: int, offset: int, size: int) -> Buffer:
@@ -91,6 +98,12 @@ class _OpenFile:
         except FileNotFoundError:
             return False
         return os.path.samestat(self.status, found) and bool(found.st_mode & stat.S_IWUSR)
+
+
+class _LentFile(NamedTuple):
+    descriptor: int
+    path: bytes
+    owner: SharedFile
 
 
 class FolderDisk:
@@ -151,6 +164,12 @@ class FolderDisk:
             log.path = str(self._file(shard, number))  # The run's folder may have been moved.
             if not log.is_in_place():
                 raise FileNotFoundError(errno.ENOENT, "the log is gone from its place", log.path)
+
+    def lend(self, shard: str, number: int, end: int) -> File | None:
+        log = self._open.get((shard, number))
+        if log is None or end > log.size:
+            return None
+        return _LentFile(log.synced.descriptor, os.fsencode(log.path), log.synced)
 
     def read(self, shard: str, number: int, offset: int, size: int) -> Buffer:
         look = partial(self._read, shard, number, offset, size)

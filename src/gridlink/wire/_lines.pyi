@@ -36,6 +36,9 @@ class Writer:
         """As `add`, with nothing to write."""
 
     def switch(self, descriptor: int, path: bytes, /) -> None: ...
+    def place(self, descriptor: int, path: bytes, offset: int, record: bytes, /) -> None:
+        """As `add`, for whole blocks that go to this place as they are."""
+
     def stop(self, error: int, is_closed: bool, /) -> None: ...
     def progress(self) -> tuple[int, bool, int]:
         """How many jobs it has finished, whether it has more, and its first failure's `errno`."""

@@ -2,6 +2,7 @@
  *
  * A line's thread hands it a granted put, and it answers the rank once the kernel has the record.
  * After one failure it writes no more, and shuts the line of each put that it is given.
+ * A writer of its own serves a log of horizons, whose records Python makes and places.
  * Python keeps its files open, and its segments mapped, and the pieces that Python has added alive.
  */
 
@@ -14,6 +15,7 @@ typedef struct Job {
     bool is_pythons;
     int file; /* if it is not -1, later records go there */
     char *path; /* of that file */
+    off_t at; /* where in it the piece goes, if this job has one */
     Body *body;
     const char *piece;
     size_t size, head_size;
@@ -114,11 +116,12 @@ static int check_place(const Writer *self) {
 static int do_job(Writer *self, const Job *job) {
     if (job->file >= 0) {
         free(self->path);
-        self->file = job->file, self->end = 0, self->path = need(strdup(job->path));
-        return fstat(self->file, &self->opened) ? errno : 0;
+        self->file = job->file, self->path = need(strdup(job->path));
+        if (fstat(self->file, &self->opened)) return errno;
+        self->end = job->at;
     }
-    if (!job->head_size) return 0;
-    struct iovec parts[] = {{(char *)job->head, job->head_size}, {(char *)job->piece, job->size}};
+    if (!job->head_size && !job->size) return 0;
+    struct iovec parts[] = {{job->head_size ? (char *)job->head : NULL, job->head_size}, {(char *)job->piece, job->size}};
     const int error = write_parts(self->file, parts, self->end);
     self->end += (job->head_size + job->size + BLOCK - 1) / BLOCK * BLOCK;
     return error ? error : check_place(self);
@@ -173,6 +176,21 @@ static PyObject *writer_switch(Writer *self, PyObject *args) {
     return job->file = file, job->path = need(strdup(path)), hand_to(self, job), Py_NewRef(Py_None);
 }
 
+/* The copy is aligned, since the file may be open for direct writes. */
+static PyObject *writer_place(Writer *self, PyObject *args) {
+    int file;
+    const char *path;
+    long long at;
+    Span record;
+    if (!PyArg_ParseTuple(args, "iyLy#", &file, &path, &at, &record.data, &record.size)) return NULL;
+    if (file < 0 || !record.size || record.size % BLOCK) return PyErr_Format(PyExc_ValueError, "a record takes whole blocks of a file");
+    Job *job = new_job(0);
+    char *copy = memcpy(need(aligned_alloc(BLOCK, record.size)), record.data, record.size);
+    *(job->body = need(malloc(sizeof(Body)))) = (Body){1, copy};
+    job->file = file, job->path = need(strdup(path)), job->at = at, job->piece = copy, job->size = record.size;
+    return add_for_python(self, job);
+}
+
 static PyObject *writer_stop(Writer *self, PyObject *args) {
     int error, is_closed;
     if (!PyArg_ParseTuple(args, "ip", &error, &is_closed)) return NULL;
@@ -214,6 +232,7 @@ static PyTypeObject WriterType = {
                                   {"add", (PyCFunction)writer_add, METH_VARARGS},
                                   {"mark", (PyCFunction)writer_mark, METH_NOARGS},
                                   {"switch", (PyCFunction)writer_switch, METH_VARARGS},
+                                  {"place", (PyCFunction)writer_place, METH_VARARGS},
                                   {"stop", (PyCFunction)writer_stop, METH_VARARGS},
                                   {"progress", (PyCFunction)writer_progress, METH_NOARGS},
                                   {NULL}},

@@ -1,6 +1,10 @@
 """Makes a broker's calls to the file system fail."""
 
-_FAILS = """
+from tests.support.disks.native_writes import NATIVE_WRITES
+
+_FAILS = (
+    NATIVE_WRITES
+    + """
 import builtins, io, os
 
 here = os.path.dirname(__file__)
@@ -20,3 +24,4 @@ os.pwritev, os.stat, os.statvfs, os.listdir, os.open, io.open, builtins.open = m
     failing, (os.pwritev, os.stat, os.statvfs, os.listdir, os.open, io.open, open)
 )
 """
+)

@@ -10,10 +10,13 @@ from gridlink.broker.disk import FolderDisk
 from gridlink.broker.storage.horizon_log import HorizonLog
 from gridlink.wire import heirs
 from tests.harness import PATIENCE
+from tests.support.disks.native_writes import NATIVE_WRITES
 from tests.support.mishaps import cut_power
 from tests.support.stories import exchange, pair
 
-_FAULTS = """
+_FAULTS = (
+    NATIVE_WRITES
+    + """
 import errno, os, time
 
 def is_marked(path, fault):
@@ -36,6 +39,7 @@ def unlink(path, real=os.unlink, **more):
 
 os.pwritev, os.unlink = pwritev, unlink
 """
+)
 EVERY_BROKER = ["b0", "b1", "b2", "b3"]
 
 

@@ -2,11 +2,15 @@
 
 A file begins with all of them, and each later record has those that have risen. A log that cannot
 be written is removed, as even a full disk allows, so that it does not pass for whole.
+
+Gets may wait for each record, so a native thread makes the usual append. If that fails, a thread of
+the pool makes it again, and judges the failure.
 """
 
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from msgspec import Struct, msgpack
 
@@ -17,6 +21,7 @@ from gridlink.upgrade.digests import Digests
 from gridlink.wire.block_records import pack, unpack
 from gridlink.wire.env import Env, Timer
 from gridlink.wire.horizons import Horizons
+from gridlink.wire.lines import Writer
 
 log = logging.getLogger(__name__)
 
@@ -58,6 +63,7 @@ class HorizonLog:
         self._file = self._end = 0
         """The file that takes appends, or 0, and its length."""
         self._busy = self._resting = self._discarded = self._unwanted = False
+        self._writer: Writer | None = None
         self._timer, self._retry = Timer(env, self._advance), Timer(env, self._try_again)
         self.began: float | None = None
         """When the write that is under way did."""
@@ -106,6 +112,8 @@ class HorizonLog:
 
     def seal(self) -> None:
         self._state, self._news, self._waiting = None, Horizons(), []
+        if self._writer:
+            self._timer.set()
 
     def erase(self) -> None:
         """Other brokers have the shard now."""
@@ -121,6 +129,8 @@ class HorizonLog:
     def _advance(self) -> None:
         if self._busy:
             return
+        if self._state is None:
+            self._end_writer()
         if self._discarded:
             waiting, self._waiting = self._waiting, []
             for then in waiting:
@@ -165,7 +175,27 @@ class HorizonLog:
             self._discard()
 
         self._busy, self.began = True, self._env.now()
-        self._env.work("disk", write, written, failed)
+        in_pool = partial(self._env.work, "disk", write, written, failed)
+        lent = disk.lend(self._shard, file, offset + len(record)) if file else None
+        if lent and not self._writer:
+            with suppress(OSError):  # There may be no room for one more thread.
+                self._writer = self._env.writer()
+        if not (lent and (writer := self._writer)):
+            return in_pool()
+
+        def appended() -> None:
+            if writer.progress()[2]:
+                self._end_writer()
+                in_pool()
+            else:
+                written(file)
+
+        writer.write_at(lent, offset, record, appended)
+
+    def _end_writer(self) -> None:
+        if self._writer:
+            self._writer.close()
+        self._writer = None
 
     def _discard(self) -> None:
         def removed(_: None) -> None:

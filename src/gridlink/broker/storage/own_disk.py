@@ -20,7 +20,7 @@ from gridlink.util.last_answer import LastAnswer
 from gridlink.wire import heirs, stamp
 from gridlink.wire.folder import RunFolder
 from gridlink.wire.identity import Identity
-from gridlink.wire.lines import NamedFile
+from gridlink.wire.lines import File, NamedFile
 
 SHORT_WRITE = 64 << 10
 _BUSY_WRITES, _BUSY_SECONDS = 8, 1.0
@@ -151,6 +151,11 @@ class _Horizons(_Beside):
     def write(self, shard: str, number: int, offset: int, chunks: Sequence[Chunk]) -> None:
         self._own._horizons_written.append(time.monotonic())
         super().write(shard, number, offset, chunks)
+
+    def lend(self, shard: str, number: int, end: int) -> File | None:
+        if file := super().lend(shard, number, end):
+            self._own._horizons_written.append(time.monotonic())
+        return file
 
 
 class _PutFiles(_Beside):
