@@ -59,6 +59,12 @@ def test_a_job_that_resumes_stops_its_own_brokers(start_run):
     assert not run.broker_processes()
 
 
+CRASHING = """
+import os, gridlink, numpy as np
+link = gridlink.join("ocean", grid=gridlink.Grid.rectilinear([0, 180, 360], [-90, 90]))
+link.put("out", 0, {"x": np.zeros((1, 2))})
+os._exit(3)
+"""
 CLOSING = """
 import gridlink
 gridlink.join("ocean", grid=gridlink.Grid.rectilinear([0, 180, 360], [-90, 0, 90])).close()
@@ -78,6 +84,20 @@ def test_a_stop_while_an_exit_is_judged_lets_a_closed_rank_finish(start_run, mon
     (run.path / "ocean.py").write_text(CLOSING)
     assert run_job(LocalLauncher(run.spec, run.folder), cwd=run.path) == 0
     assert stops
+
+
+def test_a_stop_while_the_ranks_are_ended_for_a_rewind_is_no_finish(start_run, monkeypatch):
+    def overtaken(folder, *_, **__):
+        local.down(folder)
+        raise RunStopped("the run was stopped.")
+
+    monkeypatch.setattr(admin, "rewind", overtaken)
+    text = 'storage.recover = "together"\n[components.ocean]\nranks = 1\ncheckpoint_every = 2\n'
+    text += 'command = "python ocean.py"\noutputs.out = { every = 1, fields = ["x"] }'
+    run = start_run(text, up=False)
+    (run.path / "ocean.py").write_text(CRASHING)
+    with pytest.raises(RunStopped, match="before ocean rank 0 finished"):
+        run_job(LocalLauncher(run.spec, run.folder), cwd=run.path)
 
 
 @pytest.mark.parametrize("finished", [True, False])

@@ -247,10 +247,13 @@ class Follower(Job):
         return [each.life for each in self._starts.values() if each.exit and each.exit.is_ok]
 
     def _crashed_by_now(self) -> list[Task]:
+        """A task that awaits its next start has no process, and has not finished either."""
         self._collect()
+        orders = self._loop.orders.tasks if self._loop.orders else []
+        owed = {each.key for each in orders if each.state not in ("finished", "dropped")}
         return [
             each.life.task for each in self._starts.values() if each.exit and not each.exit.is_ok
-        ]
+        ] + [task for task in self._tasks if task.key in owed and task.key not in self._starts]
 
     def _has_ended_well(self, task: Task) -> bool:
         start = self._starts.get(task.key)
