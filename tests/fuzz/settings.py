@@ -17,12 +17,12 @@ import numpy as np
 
 from gridlink.config import expressions
 from gridlink.config.coupling import couplings, inputs_of
-from gridlink.config.cuts import cut_period, own_program
+from gridlink.config.cuts import cut_period
 from gridlink.config.description import describe
 from gridlink.config.edits.earlier_fields import Progress, Reads
 from gridlink.config.edits.effects import edited, other_edits, refuse_at_sight, with_settings
 from gridlink.config.runfile import parse
-from gridlink.config.spec import RunSpec
+from gridlink.config.spec import RunSpec, own_program
 from gridlink.errors import ConfigError
 from gridlink.regrid.derivation import evaluate
 from gridlink.wire.folder import RunFolder, RunManifest

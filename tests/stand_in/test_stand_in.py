@@ -11,6 +11,7 @@ from gridlink.forcing import Forcing
 from gridlink.forcing.series import Series, find_records
 from gridlink.wire.folder import RunFolder, RunManifest
 from tests.harness import gridlink_command, results
+from tests.support.launch.scripts import job, notes, write
 from tests.support.netcdf_files import dataset, grid_of
 
 HOUR = 3600
@@ -175,3 +176,31 @@ def test_files_that_cannot_serve_the_run_are_refused_before_joining(
     folder.create(RunManifest(run=parse(RUN.replace("ranks = 3", "ranks = 1"))))
     with pytest.raises(ConfigError, match=message):
         stand_in(RunHandle(folder), "ocean", Forcing(saved(datasets, tmp_path), **options))
+
+
+@pytest.mark.parametrize("in_job", [False, True])
+def test_a_job_restarts_one_that_crashes_though_it_takes_no_checkpoints(
+    start_run, tmp_path, monkeypatch, in_job
+):
+    (file,) = saved([daily([0, 8, 16, 24], range(4))], tmp_path)
+    text = RUN.replace('checkpoint_every = "1d"', f'command = "gridlink stand-in ocean {file}"')
+    run = start_run(text + 'command = "python air.py"', up=False)
+    write(
+        run,
+        air="""
+        grid = gridlink.Grid.rectilinear([0, 90, 180, 270, 360], [-90, 0, 90])
+        with gridlink.join("air", grid=grid) as link:
+            for t in range(0, 13 * 21600, 21600):
+                link.put("fluxes", t, {"q": [[0.0] * 4] * 2})
+                note(round(link.get("sea", t)["sst"].sum()))
+                while t == 2 * 21600:
+                    ranks = gridlink.RunHandle(os.environ["GRIDLINK_RUN"]).status().ranks
+                    if pids := [r.pid for r in ranks if r.component == "ocean" and r.pid]:
+                        os.kill(pids[0], signal.SIGKILL)
+                        break
+        """,
+    )
+    if in_job:
+        monkeypatch.setenv("PBS_JOBID", "1")
+    assert job(run, "--simulate-machines").result().count("Restarting") == 1
+    assert notes(run, "air") == [28 + 16 * step for step in range(13)]

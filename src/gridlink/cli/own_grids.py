@@ -12,8 +12,7 @@ from gridlink import Grid
 from gridlink.apps.archive.region import within
 from gridlink.apps.choices import box_of, chosen_grid, is_size
 from gridlink.config.coupling import Coupling, couplings
-from gridlink.config.cuts import own_program
-from gridlink.config.spec import SCALARS, ComponentSpec, RunSpec
+from gridlink.config.spec import SCALARS, ComponentSpec, RunSpec, own_program
 from gridlink.edits.handover import has_store
 from gridlink.edits.plans import last_ranks
 from gridlink.errors import ConfigError

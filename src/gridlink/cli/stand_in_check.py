@@ -14,9 +14,8 @@ from typing import Any
 import typer
 from msgspec import structs
 
-from gridlink.config.cuts import own_program
 from gridlink.config.members import MEMBER, member_name, member_of, written_name
-from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.config.spec import ComponentSpec, RunSpec, own_program
 from gridlink.errors import ConfigError
 
 _FOR_THE_SHELL = re.compile(r"[$`{]")

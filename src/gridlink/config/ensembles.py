@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from gridlink.config.cuts import cannot_go_back, own_program
+from gridlink.config.cuts import cannot_go_back
 from gridlink.config.document import Table
 from gridlink.config.members import member_name, member_of, written_name
 from gridlink.config.spec import (
@@ -20,6 +20,7 @@ from gridlink.config.spec import (
     InputSpec,
     OutputSpec,
     RunSpec,
+    own_program,
     part_name,
 )
 from gridlink.config.turns import turns_of

@@ -1,8 +1,7 @@
 """Which inputs would get other values if their producer's mask widened."""
 
 from gridlink.config.coupling import MergedCoupling, inputs_of
-from gridlink.config.cuts import own_program
-from gridlink.config.spec import ComponentSpec
+from gridlink.config.spec import ComponentSpec, own_program
 
 MaskReaders = dict[str, str]
 """By `PRODUCER.GRID`, one such input and what it does, as the words of a refusal."""

@@ -14,11 +14,11 @@ from gridlink.broker.planning.weights_report import first_wanted
 from gridlink.broker.state.rank_state import RankState
 from gridlink.broker.state.shard_state import ShardState
 from gridlink.config.coupling import Coupling, inputs_of
-from gridlink.config.cuts import cannot_go_back, own_program
+from gridlink.config.cuts import cannot_go_back
 from gridlink.config.edits.earlier_fields import Reads
 from gridlink.config.edits.effects import keeps_its_reads
 from gridlink.config.edits.history import first_initial_read
-from gridlink.config.spec import RunSpec
+from gridlink.config.spec import RunSpec, own_program
 from gridlink.edits.plans import Needs, goes_by_one, needs_of
 from gridlink.errors import ConfigError
 from gridlink.folder import map_digests

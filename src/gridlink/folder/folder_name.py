@@ -3,8 +3,7 @@
 import os
 from pathlib import Path
 
-from gridlink.config.cuts import own_program
-from gridlink.config.spec import RunSpec
+from gridlink.config.spec import RunSpec, own_program
 from gridlink.errors import ConfigError
 
 _LONGEST = 512 - len("/cluster.sqlite-journal")

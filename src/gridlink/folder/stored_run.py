@@ -26,8 +26,8 @@ from gridlink.cluster.store.interface import StoreUnavailable
 from gridlink.cluster.store.sqlite_store import SqliteStore, open_copy, take_over
 from gridlink.cluster.write_batcher import LEADER
 from gridlink.config.coupling import Coupling
-from gridlink.config.cuts import own_program
 from gridlink.config.edits.effects import has_same_sources, keeps_its_reads
+from gridlink.config.spec import own_program
 from gridlink.config.times.periods import round_up
 from gridlink.errors import ConfigError, DataLost
 from gridlink.folder import map_digests

@@ -11,8 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from gridlink.client.net.discovery import STARTED_BY
-from gridlink.config.cuts import own_program
-from gridlink.config.spec import RunSpec
+from gridlink.config.spec import RunSpec, own_program
 from gridlink.errors import GridlinkError, PeerStalled, Timeout
 from gridlink.util import signals
 from gridlink.wire.folder import RunFolder

@@ -1,8 +1,7 @@
 """Refuses a reader that needs cells outside the region that a stand-in puts."""
 
 from gridlink.config.coupling import gets_of
-from gridlink.config.cuts import own_program
-from gridlink.config.spec import ComponentSpec, RunSpec
+from gridlink.config.spec import ComponentSpec, RunSpec, own_program
 from gridlink.errors import ConfigError
 from gridlink.grids.cells import Cells
 from gridlink.plan.registration import Registration

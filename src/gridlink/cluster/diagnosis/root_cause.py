@@ -7,7 +7,7 @@ from typing import NamedTuple
 from gridlink.cluster.metadata import ClusterMetadata
 from gridlink.cluster.rank_registry import RankRegistry
 from gridlink.config.coupling import Coupling
-from gridlink.config.cuts import own_program
+from gridlink.config.spec import own_program
 from gridlink.wire.messages import Headway
 from gridlink.wire.records import NO_ROOM, not_back, stalled_disks
 from gridlink.wire.report import Failure, RankReport, WaitEdge

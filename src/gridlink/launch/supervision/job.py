@@ -16,7 +16,7 @@ from gridlink.client.joining.mask_gate import awaited_unknowns, has_noted_masks,
 from gridlink.cluster.policy.exits import LEAST_PATIENCE
 from gridlink.cluster.policy.failures import CAUSE_PATIENCE
 from gridlink.cluster.rewinding import time_text
-from gridlink.config.cuts import own_program
+from gridlink.config.spec import own_program
 from gridlink.config.times.periods import Interval
 from gridlink.errors import ConfigError, GridlinkError, PeerLost, RunStopped, Timeout
 from gridlink.folder import locks, stop_note
