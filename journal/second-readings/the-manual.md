@@ -20,9 +20,8 @@ promise, limit and figure agree with the code, and was a true limit lost? It fou
 | An xarray put is refused if its `time` does not follow the model's | It may be as far off as the records are apart, and is not checked with no `run.start` | A put dated two days late was accepted |
 | Three idle jobs end a chain | Also under `--share`, as 0.7.0's page had said | The old page |
 
-The first row makes a promise weaker on paper. Restarting every stand-in would be better, and the stand-in itself can go on from `next_time`. But `can_restart`
-has some twenty users, among them the policy for power cuts, spares and time limits. That seemed too much to change just before a release, for a failure
-that one key avoids. It was not tried.
+The first row was at first mended in the text, which made the promise weaker. The code now keeps it instead: `can_restart` holds for a stand-in, which goes on from `next_time`.
+A test kills one rank of three, inside a job and outside, and checks every read.
 
 ## What was checked, and found right
 
