@@ -208,6 +208,7 @@ Read these first, in this order. The sections below list every entry, by subject
 - [What the fixes of guests, directions and slow disks cost](cost-of-the-later-fixes.md)
 - [The size of the source](size-of-the-source.md)
 - [The step's figures](step-figures.md)
+- [Each target of the step, and what was tried for it](the-steps-targets.md)
 - [The new step on separate machines](separate-machines.md)
 - [Overhead on separate machines](overhead-on-separate-machines.md)
 - [Dense and `bilinear` runs on 300 machines](three-hundred-machines.md)

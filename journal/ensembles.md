@@ -67,23 +67,54 @@ Eight further trials killed a broker, or the whole job, between the decision and
 
 ## Fifty members of 16 ranks
 
-The target was at most 1.2 times the processor time of a member alone. **It is missed: 1.46, 1.63 and 1.39.** These are three runs of
-`benchmarks.ensemble --steps 96` on 32 otherwise idle cores, with `recover = "together"`. No value was wrong. Times are in ms for a member and step.
+The target was at most 1.2 times the processor time of a member alone. **It is missed: 1.25, 1.31 and 1.39,** down from 1.46, 1.63 and 1.39.
+Each set is three runs of `benchmarks.ensemble --steps 96` on 32 otherwise idle cores, with `recover = "together"`. No value was wrong. Times are in ms for a member and step.
 
-| | Alone | One of 50 |
-| --- | --- | --- |
-| The member's ranks | 7.7, 6.5, 7.2 | 14.0, 13.2, 12.9 |
-| Brokers | 7.1, 6.0, 7.0 | 7.3, 6.9, 6.6 |
-| The two shared ranks | Not counted | 0.35, 0.33, 0.33 |
-| Share of the members' calls that were native | 1.00 | 0.91 |
+| | Alone, at first | One of 50, at first | Alone, now | One of 50, now |
+| --- | --- | --- | --- | --- |
+| The member's ranks | 7.7, 6.5, 7.2 | 14.0, 13.2, 12.9 | 7.4, 7.1, 6.3 | 11.6, 11.4, 10.7 |
+| Brokers | 7.1, 6.0, 7.0 | 7.3, 6.9, 6.6 | 7.3, 6.9, 5.9 | 6.7, 6.9, 6.3 |
+| The two shared ranks | Not counted | 0.35, 0.33, 0.33 | Not counted | 0.02, 0.02, 0.02 |
+| Share of the members' calls that were native | 1.00 | 0.91 | 1.00 | 1.00 |
+| The ranks' own work, which has no coupler in it | | | 11.2, 11.4, 9.7 | 15.3, 15.2, 14.5 |
 
-The brokers' cost stays level, and the ranks' nearly doubles. Two causes are likely, and neither has been measured alone. Alone, a rank has a core
-and warm caches, while one of 802 shares its core with 24 others. And 9% of the calls left the native path, probably since they came late.
-To tell them apart, bind the member alone to one core. Synced puts (`--synced`) have run only at a tiny size.
+### The cause that was ours
+
+Two guesses were wrong: that the 9% of calls left C because they came late, and that the get of all members was dear. That get was under 2% of the cost.
+One run on a disturbed host then timed every call:
+
+| Call, among 50 members | Native: calls; µs each | In Python: calls; µs each | Alone, all native: µs |
+| --- | --- | --- | --- |
+| The atmosphere gets the weather | 24,576; 342 | **13,824; 1,481** | 140 |
+| The ocean puts | 34,959; 510 | **3,441; 1,380** | 411 |
+| The ocean gets | 38,350; 418 | 50; 2,063 | 257 |
+| The atmosphere puts | 38,400; 327 | 0 | 214 |
+| The weather puts | 0 | 96; 20,909 | 530 |
+
+13,824 calls are 144 ranks in every step. The planner looked at one member's coupling at a time, saw eight partners, and chose packets. So the one weather rank had 400
+partners, and took 256 of them. The others asked the holders for each read. The statistics' rank had the same 400 the other way round, which probably explains the ocean's puts.
+
+**Decision.** The limit of 32 partners counts a shared component's lanes over all members (`plan/path_choice.py`). Such couplings get bundles.
+
+| Other option | Verdict |
+| --- | --- |
+| Count the lanes of all of a rank's couplings | Right in principle, but it would change the choice for runs that are not ensembles, none of which had this trouble |
+| Raise the limit of 256 callers | One rank would still send 400 packets in turn. That took 21 ms of each step, with all members waiting |
+| [Plans for the parts of a get](native-calls.md#the-parts-of-a-merge) | Built too, and timed with the above. It can save no more than that 2% here |
+
+### The cause that is the host's
+
+What is left is native calls that cost 1.6 times as much. Alone, a rank has a core and warm caches, while one of 802 shares its core with 24 others.
+The ranks' own work is the control: the same numpy on the same arrays took **1.37, 1.33 and 1.49** times as long. So coupling slows less than the models do.
+On four cores of a busy host, where the member alone has no cores of its own either, six members cost 0.99 times as much each, and on all 32 cores 1.33. Those are single runs.
+
+The benchmark prints both ratios. Binding the member alone to one core would probably meet the target, but only by making the baseline worse.
+
+### The start
 
 A first attempt did not end within 110 s. A profile of 50 members of 2 ranks had 35% of the brokers' samples in `most_cuts`, which the
 coordinator worked out again for each component that joined. With that cached, the brokers' time until the first timed step fell from 20 s to 12 s.
-With 16 ranks it is still 77 to 100 s, which has not been profiled.
+With 16 ranks it is still 66 to 87 s, which has not been profiled. Synced puts (`--synced`) have run only at a tiny size.
 
 ## Left as it is
 

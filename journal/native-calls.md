@@ -133,7 +133,30 @@ The prototype's other trials, on the quarter job or the critical path, in ms:
 | Huge pages for slots | Quarter job 38.4 for 30.0 |
 | A native thread carries `put(wait=False)` | Quarter job 32.4 for 30.0. Lagged coupling 8.9 for 10.1 |
 
+## The parts of a merge
+
+Once plain gets were native, merges were the case left furthest behind. A merge of three parts took the ranks 2.7 times the processor time of three plain gets, and 8 to 14% more than in 0.7.0.
+
+Python had always made each part's read but the last as it came, receipt and all, and held its frame. A native get does just that. So plans now read those parts, before Python takes its turn
+for the last. The same serves a get of all members. The messages are those that Python sent, so no model changed.
+
+- A plan reads a part only at the merge's own next time. Otherwise a wrong call after a get that was broken off would pass over a read that is still held.
+- Far is not told to [expect](reads-that-far-expects.md) these reads. That would put one part's next read in doubt while another's last is unmade, which no model covers.
+- A get with a timeout is left to Python, since each part could use up its own patience.
+
+These are `benchmarks.combining` on a quarter of the ranks, in two sittings with 0.7.0 in turns. The host disturbed the first.
+
+| The ranks' processor time, ms | Merged | Its parts as three inputs | Ratio | 0.7.0, merged |
+| --- | --- | --- | --- | --- |
+| Before | 914, 777 | 329, 294 | 2.78, 2.64 | 826, 803, 718 |
+| After | 499, 497, 449 | 231, 221, 198 | 2.16, 2.25, 2.27 | 496, 518, 481 |
+
+So it gains a sixth, and a merge costs the ranks no more than in 0.7.0. Its wall time was 54, 47 and 38 ms against 41, 47 and 38, and only the last pair had a quiet host.
+The rest is the last part's get in Python, the merging, and a call back to Python to build each part.
+
+The simulator has no merges. It drives the same C through whole inputs, and `tests.chaos.combinations` checks merges under kills.
+
 ## Left to Python
 
 - Fields with `valid`. Puts that do not wait, waits for credit and long packets have [since moved to C](puts-in-flight.md).
-- Merges, `between`, months, frames that are built ahead, and lanes that share a connection.
+- A merge's last part, `between`, months, frames that are built ahead, and lanes that share a connection.
