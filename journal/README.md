@@ -295,6 +295,7 @@ Read these first, in this order. The sections below list every entry, by subject
 | [strays-by-the-runs-corners](paths/strays-by-the-runs-corners.patch) | [`conserve` after a runoff map](bugs/methods-08-conserve-after-a-runoff-map.md) |
 | [sums-up-a-tree](paths/sums-up-a-tree.patch) | [A shard has few partners](few-partners.md) |
 | [ties-and-seams-as-in-oasis](paths/ties-and-seams-as-in-oasis.patch) | [`SCRIPR` weights differ](bugs/scripr-differs.md) |
+| [three-trials-of-a-resting-broker](paths/three-trials-of-a-resting-broker.patch) | [Each target of the step, and what was tried for it](the-steps-targets.md) |
 | [timing-and-tracing-one-host](paths/timing-and-tracing-one-host.patch) | [The step's figures](step-figures.md), [Where the time goes](where-the-time-goes.md) |
 | [tracing-the-second-table](paths/tracing-the-second-table.patch) | [Where the time goes](where-the-time-goes.md) |
 | [tracing-the-whole-job](paths/tracing-the-whole-job.patch) | [Where the time goes](where-the-time-goes.md) |

@@ -13,7 +13,8 @@ It also has the cases beside the whole job. [The step's figures](step-figures.md
 | In a job with `"accept"`, over YAC | 1.0 | 1.03 | **Missed,** within the noise |
 | The same with 128 ranks to a broker | 1.1 | 1.32 | **Missed** |
 | Packets forced, over 0.7.0 | 0.55 | 0.82 | **Missed** |
-@WORKING@
+| Processor time with working models, over 0.7.0's 10 s | 0.35 | 0.47, 0.51 | **Missed** |
+| The demo's overhead | 5% | 3.0 ± 4.5%, and 9.8 ± 6.6% | **Not shown,** and missed in the longer run |
 | Lagged with `wait=False`, over 0.7.0 | 0.9 | 0.81, with ranges that overlap | **Not shown** |
 | C over Python; Fortran over Python | 1.1 | 1.07; 1.02 | Met with thin pieces |
 | The critical path's p50 and p99 | No worse | 1.01 and 1.01 | A tie |
@@ -30,7 +31,7 @@ It also has the cases beside the whole job. [The step's figures](step-figures.md
 | `together` | [The cores are full, and the brokers' Python is 19%](reads-that-far-expects.md#where-the-step-goes-now) | [The bare probe's 30 ms](step-figures.md#the-roofline-and-the-baseline-d), against 45 | [Native calls](native-calls.md#what-it-gains), 64 to 53 ms. [Standing orders, batches and quiet puts](the-flow-of-a-shard.md#what-each-gains), 2 to 5% each. [Expected reads](reads-that-far-expects.md#what-it-gains), 5%. [Six more trials](reads-that-far-expects.md#trials-that-were-not-kept), 2% at most |
 | 128 ranks to a broker | [A third of the cores idle](reads-that-far-expects.md#where-the-step-goes-now). [The brokers' threads](the-flow-of-a-shard.md#what-is-left) | The same | [Large bundles in the courier, and standing orders](the-flow-of-a-shard.md#what-each-gains), 75 to 63. A crew of threads, nothing. [More line threads, and more shards](the-flow-of-a-shard.md#trials-that-failed), nothing |
 | `--scale cores` | [The chain of one ocean rank, with 14 MB](reads-that-far-expects.md#where-the-step-goes-now) | The probe's 21 ms, against 31 | Native calls that also send packets, and [expected reads](reads-that-far-expects.md#what-it-gains): nothing. [Packets before the commit](native-calls.md#what-failed), 4% of the critical path. [Bundles](packets-on-large-nodes.md#packets-or-bundles), 43 for 35 |
-| In a job | [The third table](where-the-time-goes.md#the-third-table-in-a-job-on-one-host) | [32 ms](bases.md#the-roofline) | [Logs of puts](rings.md#figures-of-the-first-form), 394 to 163. [Bases](bases.md#what-each-change-gained), to 59. [Four more trials](bases.md#the-roofline), nothing |
+| In a job | [The copies, and waits for credit](what-a-job-adds.md#the-profile) | [32 ms](what-a-job-adds.md#the-roofline) | [Logs of puts](rings.md#figures-of-the-first-form), 394 to 163. [Bases](bases.md#what-each-change-gained), to 59. [Eight more trials](what-a-job-adds.md#the-attempts-each-alone), of which two gained a tenth and were not kept |
 | Packets forced | [Ranks waited for the folds](packets-on-large-nodes.md#the-cause) | [45 to 51 ms with no idle core](packets-on-large-nodes.md#the-result), or half of 0.7.0's | [A longer patience](native-calls.md#gets-that-gave-up-on-their-packets), 411 to 115. Sixteen folding threads, 103 to 73. [Waiting for credit in C](puts-in-flight.md), not timed alone |
 | Lagged | [The caller sent its piece, 3 ms of 10](puts-in-flight.md#keeping-a-long-piece-back) | 3 ms, for one copy of each put and each frame with no coupler | [A thread in C](native-calls.md#what-failed), 10.1 to 8.9, but the whole job slowed. [Puts in flight, and long pieces kept back](puts-in-flight.md), 7.3 to 5.9 |
 
@@ -88,11 +89,37 @@ The second loss seemed to stall for 1.1 s in every run, so I looked for a timer 
 The models have no global sum there, so some ranks were three steps ahead, and closed. A close now [waits until its steps are on two disks](nothing-final-on-unsynced-puts.md). At a seventh of the size,
 the brokers wrote 170 MB in the last step, and 1 MB in each other. Meanwhile each get of the other ranks waited for its own small write, on the same disk.
 
-The benchmark now times the last steps apart. @END@
+The benchmark now times the last steps apart. [Cutting the long writes up](the-default-reader.md#what-each-change-gained-alone) came later. One run with it gave 0.88 s, on a disturbed host, so **this stall is still worse than 0.7.0's.** That run's two losses took 0.43 and 0.84 s.
 
 With `together` no close and no get waits for a disk. The whole job's longest last get, with 128 ranks to a broker, took 0.14 s in each of three runs, and 0.14, 1.34 and 0.15 s in 0.7.0.
 On a disturbed host it took 0.21 and 0.95 s, against 0.96 and 1.04. A profile of the brokers while ranks close is flat.
 
 ## Working models
 
-@WORK@
+`benchmarks.working --in-job --step-seconds 2` has run twice, each time with no 0.7.0 beside it. Neither host was quiet, and there was no time for a third.
+
+| | 53301f59, 48 steps | d238d7b2, 96 steps |
+| --- | --- | --- |
+| Seconds for which the host kept the cores waiting; their share | 214; 3% | 1,193; 7% |
+| Overhead, with its 95% interval | 3.0 ± 4.5% | 9.8 ± 6.6% |
+| At the p99 | 23% | 54% |
+| The null control; the control with 2% more work | −0.4 ± 3.6%; −0.2 ± 4.6% | 2.0 ± 2.9%; 2.3 ± 2.2% |
+| Processor time for a step, in ranks; in brokers, ms | 1,349; 3,329 | 1,459; 3,640 |
+| Of all that, in a step with no coupling too | | 1,657 |
+
+The longer run has a checkpoint in its middle, whose aftermath the shorter one lacked. A step ends with its slowest rank, so the host's pauses widen the interval, and may raise the mean.
+
+**The roofline.** The cores are full, so overhead is at least the processor time that coupling adds to a free step. That is 3.5 s of 32 × 2.1, or 5.2%. So the must of 5% needs less processor time as well as a quiet host.
+The same exchange takes 1.85 s back to back, with warmer caches and no checkpoint, and the bare probe about 1 s. With the 1.7 s at rest, the first of those is just the must of 3.5 s.
+
+**The profile.** A third of the processor time is spent at rest. A tenth of the job ran on a busy host, where steps took 8 s, so this is mostly a profile of rest.
+A broker used 9 ms in each second, of which its main thread had 6.4 ms in 25 turns. A rank's thread used 0.1 ms.
+
+| Of 300 samples of the brokers' Python | Share |
+| --- | --- |
+| Ticks | 30% |
+| (of that, asking a thread for the disk's free space) | (11%) |
+| Reading and handling messages | 20% |
+| Sending | 13% |
+| Reading files back, to find rot | 7% |
+
