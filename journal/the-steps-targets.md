@@ -123,3 +123,16 @@ A broker used 9 ms in each second, of which its main thread had 6.4 ms in 25 tur
 | Sending | 13% |
 | Reading files back, to find rot | 7% |
 
+
+**The attempts.** The logs of puts and the native calls halved the processor time, from 10 s. [Three more trials](paths/three-trials-of-a-resting-broker.patch) went after the timers.
+They ran side by side on a busy host, at 7% of the size, with models that sleep. Each cell is the brokers' processor time for a 2 s step, in ms. No value was wrong.
+
+| Trial | Three rounds | Over the same round's plain run | Why it is not kept |
+| --- | --- | --- | --- |
+| None | 299, 276, 310 | | |
+| Ticks come in threes, even just after a message | 282, 276, 310 | 0.94, 1.00, 1.00 | No gain, and waits would be named later |
+| Free disk and memory are read every 10 s, not every second | 293, 267, 316 | 0.98, 0.97, 1.02 | No gain |
+| No file is read back during the run | 279, 262, 292 | 0.93, 0.95, 0.94 | 6%, but rot would be found later |
+
+So my guess that one timer was to blame was wrong. The must needs 31% less, and these trials together could give about a tenth of the brokers' share.
+What is left is the brokers' Python for each put and each turn, which runs with cold caches after every 2 s of work.
