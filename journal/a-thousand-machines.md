@@ -18,3 +18,7 @@ With 10,000 ranks on 500 machines, the dense run failed. One host shows a survey
 It failed only at that size, so it takes those 500 again.
 
 It ran, but did not get over the loss. The seeds' profiles showed two more costs, which are mended too. The same run is put to 500 machines once more.
+
+## The question on 16 machines, again
+
+Does Halvard's exchange take at most 0.8 of 0.7.0's time on the finished code? [Outside a job that was not shown](where-the-time-goes.md#the-question-on-16-machines), so there are five pairs of runs now, with 84 exchanges each.
