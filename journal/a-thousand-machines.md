@@ -1,4 +1,4 @@
-# The large demo on 1,000 machines
+# The large demo on 500 machines, in place of 1,000
 
 ## The question
 
@@ -6,18 +6,105 @@ Does the large demo run on 1,000 machines, with 10,000 ranks, in blocks and dens
 The aims for an exchange are 130 ms in blocks and 385 ms dense, which is half of what an earlier release took on 500.
 
 No smaller cluster answers this. The dense run of 0.4.0 failed only at this size, and [300 machines](three-hundred-machines.md) did not show why.
-One host can hold 1,000 brokers, but not their 214,000 pairs of dense partners, and it has no late first packets. Bare sockets run on the same machines, for their roofline.
+One host can hold 1,000 brokers, but not their 214,000 pairs of dense partners, and it has no late first packets.
 
-Five machines come first, to try the steps.
+**1,000 machines were refused, and 500 were the most on offer.** So the question was put to 500: first with their share of the demo, and then with all 10,000 ranks, twenty on each core.
+It stays open for 1,000.
 
-1,000 machines were refused, and 500 were the most on offer. So the question is put to 500: first with their share of the demo, as in the earlier run, and then with all 10,000 ranks.
+## The first 500
 
-## The second question
+These ran 96cea93c. Each column is one run, with 32 timed exchanges where it has any. None of 38 billion values was wrong.
 
-With 10,000 ranks on 500 machines, the dense run failed. One host shows a survey of 14 s as the likely cause, and that is mended. Does the same run now finish, with a machine destroyed?
-It failed only at that size, so it takes those 500 again.
+| | Blocks | Dense | Dense, with a loss | Blocks | Dense, for a loss |
+| --- | --- | --- | --- | --- | --- |
+| Ranks | 5,000 | 5,000 | 4,990 | 10,000 | 10,000 |
+| First frames, from the commands' start; from the last `join`, s | 36; 6.2 | 39; 10.2 | 35; 9.0 | 43; 7.8 | 53; 14.2 |
+| Exchange without a checkpoint, p50 and p99, ms | **363**, 974 | **706**, 1,345 | | 645, 1,258 | |
+| The aim | 130: **missed** | 385: **missed** | | | |
+| One rank's exchange, p50 | 53 | 409 | | 129 | |
+| Processor ms for an exchange, in a machine's ranks; broker; all of it | 15; 24; 102 | 30; 103; 378 | | 36; 42; 195 | |
+| Elections; shard moves | 2; 0 | 3; 6 | 8; 41 | 1; 4 | 11; 68 |
+| From the last step to the brokers' exit, s | 62 | 71 | | 27 | **Failed at step 3** |
 
-It ran, but did not get over the loss. The seeds' profiles showed two more costs, which are mended too. The same run is put to 500 machines once more.
+The destroyed machine's shard moved after 1.5 s. The atmosphere had frames again after 72 s, and the other models waited 91 s. On 300 machines that had been 22 and 28.
+This run came after the failed one, and is half its size. It does not stand in for it.
+
+### The roofline
+
+Bare sockets ran on the same machines, for six timed turns. Each sender had 3.9 MB, an ocean machine's step with ten ranks.
+
+| ms | The usual machine | The slowest of a turn, p50 | The worst |
+| --- | --- | --- | --- |
+| A second copy, from every machine | 59 | 567 | 1,010 |
+| A dense schedule | 100 | 240 | 324 |
+| The same in two hops | 119 | 323 | 506 |
+
+In blocks, a middling rank's 53 ms are at the copy's 59. The exchange ends with the slowest machine, where the bare copy alone takes longer than Gridlink's whole exchange. (In the demo only two machines in five
+send so much.) So 130 ms is out of these machines' reach, and so is 2% of a 3 s step.
+
+Dense is bound by the core. An average machine is busy for 378 ms, of which Gridlink has 133, and the tunnel and the demo's checks the rest. The slowest machines have half that speed, which gives the 706.
+The aim of 385 needs the slowest to be as quick as the average. Two hops would not help at this size.
+
+## Why the dense run of 10,000 ranks failed
+
+No fault had been given. Two busy brokers passed for silent, and their shards moved. The ranks waited, so the coordinator surveyed them. It fell silent and was replaced, and so was each successor,
+ten times in four minutes. After 60 s without an answer, the launchers gave up. No wrong value had been read.
+
+**A survey grew as the ranks times the machines.** The reports of a dense run were merged on the assumption that all ranks wait for the same ranks. In the demo that is so only while an atmosphere rank has more sea cells than
+the ocean has ranks, which is up to about 300 machines. Past that, each rank waits for a set of its own. So no run on one host had shown it, and `benchmarks.scale_coordinator` had no stall at all.
+It has one now, with `--dense`. This may be what stopped 0.4.0 on 1,000 machines too, but those logs are lost.
+
+| A survey of a stall, with 500 machines of 20 ranks, at three times the processor time | Busy, s | Longest turn, s |
+| --- | --- | --- |
+| As it was | @n@ |
+| The coordinator links each get to one shard only: that with the gravest blocker | @L@ |
+| Each shard reports only one blocker for each get | @E@ |
+| Both, as kept | @LE@ |
+
+Both begin only past a bound, so smaller surveys are as they were. Every link that is left is true, and a get that needs a lost rank still leads to it. The price is that a get which needs it only by way of
+another waiting rank may be put down to a rank that computes, until that one has put. Exact links would need bitmaps of waiters in the reports and in the search for cycles. That was not built.
+Held puts still name all their blockers.
+
+**Many short callbacks made one long turn.** A broker takes up to 256 sockets in a turn, and gave signs of life only inside long walks. At a job's end, each launcher's report costs the coordinator about 9 ms on those machines, by the benchmark,
+and the other seeds wait 1.25 s. That is the likely cause of the elections at the ends above. A turn now gives a sign every 0.2 s. Its gain was not measured alone.
+
+## The same run again
+
+The run failed only at that size, so each mend had to go back to 500 machines. The seeds were profiled in these runs.
+
+| With | Until the loss | After it |
+| --- | --- | --- |
+| The coordinator's single links, and the signs | 30 steps, under one coordinator | **Failed.** No spare was called, and after 60 s the ranks raised `PeerLost`. Three more elections |
+| The shards' single blockers too, and one walk for all launchers' looks | 30 steps, under one coordinator | **The spare took over, and all 73 steps were made,** still under that coordinator. **The job did not end** |
+
+The first mend had been tried against stand-ins whose ranks need runs of neighbours, which makes 40 sets a shard: 14 s became 1.1. Real ranks need scattered ones. The profile had the coordinator decoding, merging and ranking those reports for
+two thirds of its time. In another half minute, it spent 30% on walking all shards for each launcher that had had no answer, and was looking for a coordinator.
+
+The last row had 490 machines and a spare. Two starts before it stood still after the first frames, because the tunnels of seven machines, and then of one more, lost their links to most others. In the second, `status` showed the atmosphere outside any call,
+which fits a wait in its own global sum. Nine machines were left out. In the run that counts:
+
+- The lost shard moved at once, and the spare's ranks had frames after about 45 s. Their next step came 70 s later, while several shards moved. One more machine had bad links then, but the cause is not known.
+- The coordinator was replaced 56 s after the last step. The job had not ended 165 s after that step, and the machines were given back. **So the ranks' records were not gathered, and that run's values are unchecked.**
+  Giving them back then was a mistake: `status` would have told what the job waited for.
+
+## What is left
+
+- **A slow end.** All three ends that took over a minute had an election in them. In blocks, every machine was nearly idle until exactly 60 s after the ranks had finished, which suggests one request that ran out `timeouts.lost`.
+  On one host, with ten machines, a coordinator that was frozen for 3 s at four moments of the end did not show it: those jobs ended in 9–10 s.
+- **The policy's clock counts ticks, and the ranks' counts seconds.** An overloaded coordinator's ticks come late, and a spare is called only after two surveys. So it can be called too late, as the first row above suggests.
+- **A launcher that has no answer dials the seeds** every half second to two seconds, which adds to their load.
+- **In a dense stall, a broker looks through every waiting pull at each tick** (`serve_partly`). That was about 40% of a seed's samples when it did not coordinate.
+
+## The cost
+
+| | Minutes | Core-hours |
+| --- | --- | --- |
+| The first 500: five runs and the probe | 29 | 245 |
+| The second | 12 | 99 |
+| The third, with its two false starts | 24 | 200 |
+
+Starting 500 machines took 5 minutes. A built checkout without the test packages is 80 MB as one archive, and was on all of them in under a minute, with nothing to compile.
+That replaces the copy and the build in [the steps for 1,000](three-hundred-machines.md#the-steps-for-1000). The machine to be destroyed must have no archiver rank and no viewer, whose last records would go with it.
 
 ## The question on 16 machines, again
 
