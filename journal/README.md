@@ -212,6 +212,7 @@ Read these first, in this order. The sections below list every entry, by subject
 - [The new step on separate machines](separate-machines.md)
 - [Overhead on separate machines](overhead-on-separate-machines.md)
 - [Dense and `bilinear` runs on 300 machines](three-hundred-machines.md)
+- [The large demo on 500 machines, in place of 1,000](a-thousand-machines.md)
 - [Where the time goes](where-the-time-goes.md)
 
 ## Checks

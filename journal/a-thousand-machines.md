@@ -56,12 +56,12 @@ It has one now, with `--dense`. This may be what stopped 0.4.0 on 1,000 machines
 
 | A survey of a stall, with 500 machines of 20 ranks, at three times the processor time | Busy, s | Longest turn, s |
 | --- | --- | --- |
-| As it was | @n@ |
-| The coordinator links each get to one shard only: that with the gravest blocker | @L@ |
-| Each shard reports only one blocker for each get | @E@ |
-| Both, as kept | @LE@ |
+| As it was | 153 | 15 |
+| The coordinator links each get to one shard only: that with the gravest blocker | 195 | 15 |
+| Each shard reports only one blocker for each get | 19 | 0.37 |
+| Both, as kept | **1.2** | 0.24 |
 
-Both begin only past a bound, so smaller surveys are as they were. Every link that is left is true, and a get that needs a lost rank still leads to it. The price is that a get which needs it only by way of
+Those are single runs on a busy host. The first mend gains nothing alone, since ranking a million edges costs as much as linking them. Both begin only past a bound, so smaller surveys are as they were. Every link that is left is true, and a get that needs a lost rank still leads to it. The price is that a get which needs it only by way of
 another waiting rank may be put down to a rank that computes, until that one has put. Exact links would need bitmaps of waiters in the reports and in the search for cycles. That was not built.
 Held puts still name all their blockers.
 
@@ -109,3 +109,19 @@ That replaces the copy and the build in [the steps for 1,000](three-hundred-mach
 ## The question on 16 machines, again
 
 Does Halvard's exchange take at most 0.8 of 0.7.0's time on the finished code? [Outside a job that was not shown](where-the-time-goes.md#the-question-on-16-machines), so there are five pairs of runs now, with 84 exchanges each.
+
+**Yes, in all ten pairs.** The aim of 0.5 is met in a job, in four pairs of five, and missed outside one. These ran d238d7b2, with 256 ranks, and 0.7.0 went first. Each case had 16 machines of its own.
+Every run checked 852 million values, and none was wrong. The runs took 8 core-hours.
+
+| ms, in each run | In a job: 0.7.0 | Now | Outside a job: 0.7.0 | Now |
+| --- | --- | --- | --- | --- |
+| The exchange without a checkpoint, p50 | 240, 300, 282, 271, 266 | 114, 187, 138, 130, 133 | 143, 142, 212, 184, 178 | 97, 95, 133, 132, 114 |
+| **Over 0.7.0's, in each pair** | | **0.47, 0.62, 0.49, 0.48, 0.50** | | **0.68, 0.67, 0.63, 0.72, 0.64** |
+| Its p99 | 350, 632, 575, 383, 595 | 259, 526, 452, 303, 265 | 253, 301, 513, 445, 426 | 275, 394, 387, 358, 272 |
+| One rank's exchange, p50 | 165–187 | 72–89 | 90–106 | 54–63 |
+| With a checkpoint, p50 | 417, 411, 507, 448, 464 | 307, 347, 360, 351, 384 | 301, 306, 429, 338, 298 | 294, 283, 491, 386, 333 |
+| Processor time of all ranks' calls | 582–613 | 342–359 | 505–544 | 329–340 |
+| Of all brokers | 1,333–1,453 | 576–645 | 481–570 | 365–401 |
+| A bare copy of 6.9 MB: the usual machine; the slowest of a turn, p50 | | 62; 113 | | 63; 126 |
+
+Outside a job the exchange is at the bare copy's time on the slowest machine, so 0.5 would need frames that [do not wait for the copy](rows-before-their-piece.md). There, a step with a checkpoint is no quicker than 0.7.0's, and the p99 was worse in two pairs.

@@ -14,7 +14,7 @@ Four machines come first, to try the steps.
 ## The answers
 
 **Yes: all three layouts gave first frames, and none of 23 billion values was wrong.** Each column is one run of the large demo, with ten ranks on each core. The first three ran 56677ff7,
-and the last two had the fix below (8c5a0bb6). The 0.4.0 failure on 1,000 did not show, so its cause is still unknown.
+and the last two had the fix below (8c5a0bb6). The 0.4.0 failure on 1,000 did not show, so its cause is still unknown. [Runs on 500](a-thousand-machines.md) later found a likely one.
 
 | | Dense | `bilinear` | Blocks | Blocks, 299 | Dense, with a loss |
 | --- | --- | --- | --- | --- | --- |

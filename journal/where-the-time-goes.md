@@ -319,7 +319,7 @@ A round trip took 1.3 ms.
   Steal was counted only over all six runs, so it is the likely cause of that run, and not a proven one.
 - In the third pair about half of the machines were slow, under both releases.
 
-Machines with cores of their own are needed to settle the case outside a job. What could lower the roofline itself is a shorter second copy, or [sending rows before it](rows-before-their-piece.md).
+[A longer run](a-thousand-machines.md#the-question-on-16-machines-again) later settled the case outside a job, at 0.63–0.72. What could lower the roofline itself is a shorter second copy, or [sending rows before it](rows-before-their-piece.md).
 
 ## The third table: in a job, on one host
 
