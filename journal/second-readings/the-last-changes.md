@@ -11,6 +11,14 @@ Each test was read beside its old form, by someone who had not changed it.
 
 The simulator's runs are too small to break a walk off. So 142 fresh harsh seeds of six kinds were run with three items to a turn. All held.
 
+## Guests and merges
+
+| Test that was changed | Verdict |
+| --- | --- |
+| A guest that dies as its get returns | As strict. Its scenario moved into a function, unchanged |
+| `test_no_read_is_skipped_or_lost`, for merges | As strict. A variable was renamed |
+| `call_in_python` | It also turns off the plans for a merge's parts, so it still does what its name says |
+
 ## Jobs of `--share` under the policy
 
 | Test that was changed or deleted | Verdict |
