@@ -103,6 +103,7 @@ of `lost` up to the longest wait. That is at most six writes after a checkpoint,
 **The price.** A machine that really is dead, and silent, now waits at least 6 s for its spare, and not 4 s.
 
 `tests/simulator/sharing.py` gives each machine and each spare the real loop. 297 seeds with one fault and a spare held, and 150 with 10 to 30 faults and none.
+Three of 252 further seeds of the second kind gave 75. Each kept a broker away for longer than its `lost` of 6 s, so that is as promised, but the referee does not yet allow for it.
 Six seeds first broke the referee's rule on checkpoints. It had joined an ended life's checkpoint with a new life's, which one launcher for all ranks never shows.
 
 ## Stragglers
@@ -153,3 +154,34 @@ With three real shares, with and without `together`, a rank that crashed twice a
 | A broker's long turn | Open [in part](bugs/k35-long-turns.md) |
 | A slow third disk | [Kept](bugs/reads31-01-a-slow-third-disk-slows-every-put.md), since doing without it could lose data |
 | An OASIS model's replay | Open. It would be [a new feature](bugs/clients20-10-oasis-replay.md) |
+
+## The stalls
+
+All on one host of 32 cores that had other work, with a load of 50 to 170. Each is one run.
+
+| Nine ranks under Slurm, a step every 0.03 to 0.04 s | Stall, s | Ranks born again after, s |
+| --- | --- | --- |
+| A model crashes | 2.0 | 0.9 |
+| A broker crashes; freezes | 0.5; 1.5 | |
+| A silent node, with a spare | 9.8 | 9.0 |
+| A node that Slurm has given up, with a spare; with none | 3.0; 4.0 | 2.2; 2.4 |
+| A sick node | 4.3 | 2.8 |
+| Both holders given up; only silent, under `together` | 8.3; 14.2 | 7.5; 13.3 |
+| The controller is away for 20 s | 1.1 | |
+
+| `benchmarks.stalls --in-job --fraction 0.1`, at 82395c36 | Stall, s | All ranks launched after, s |
+| --- | --- | --- |
+| A usual step; the longest with no failure | 0.13; 1.03 | |
+| A broker crashes; the coordinator's does; one freezes | 2.02; 0.71; 0.56 | |
+| Both holders crash | 2.87 | |
+| A reader crashes; a model does; behind a script that gives 0 | 0.87; 5.39; 6.90 | |
+| A model hangs, with `stalled` at 15 s | 22.80 | |
+| A node is silent; killed; given up; sick | 16.64; 15.04; 8.40; 11.11 | 13.22; 10.30; 5.38; 9.81 |
+
+The aim was 3 s from a node's known death to its ranks' launch. Slurm meets it, at 2.2 s. Under `--share` the figure above is 5.4 s, which misses it. That counts from the loss, and so includes
+1.7 s until the coordinator misses the broker and accepts `drain --lost`, and each rank's start of Python. In a run of 29 ranks, the spare's logs showed 1.6 s from the accepted command to its ranks' launch.
+About 0.9 s of that was its broker's start.
+
+A rank that calls `_exit(0)` in mid-run stalled 78 ranks for 77 s. It has joined and given 0, so it has finished, and only its siblings' `PeerLost` brought the restart.
+
+One run of all 960 ranks was ended after nine minutes. The host's load was 700, and a usual step took 3.9 s. So the manual's figures at that size are those of 5f336f50, and the new rows have none.
