@@ -185,3 +185,11 @@ About 0.9 s of that was its broker's start.
 A rank that calls `_exit(0)` in mid-run stalled 78 ranks for 77 s. It has joined and given 0, so it has finished, and only its siblings' `PeerLost` brought the restart.
 
 One run of all 960 ranks was ended after nine minutes. The host's load was 700, and a usual step took 3.9 s. So the manual's figures at that size are those of 5f336f50, and the new rows have none.
+
+## An end that did not come
+
+[A job on 490 machines](a-thousand-machines.md) had these rules, a spare in place and an election after its last step, and had not ended 165 s after that step. It has not been reproduced.
+With a spare in place and the coordinator frozen or killed amid the end, 120 simulated jobs ended within 8 s of that fault, half of them with another machine cut off too. Six real ones on five machines ended within 7 s.
+
+The seeds' logs show late puts until 20 s before the election, and brokers that fell silent, so some share may still have been at work. They cannot show which. One guess is untested:
+a launcher with no news gives its report 1 s, so a coordinator that stays slower than that could never tell it that the run is over.
