@@ -29,3 +29,12 @@ The simulator's runs are too small to break a walk off. So 142 fresh harsh seeds
 | No spare is blamed without a quorum, a mock | **Its successor was weaker.** No outcome is told while the records take no writes, so it passed with the policy's clock left running. A second test now has a spare, which must get the share after the outage. That fails without the rule |
 | A second spare while a broker is let in, and an ousted broker's late word | As strict. Only the call changed |
 | `entitled`, in worlds with shares | It allows one more error, only where that component may restart. Other worlds are unchanged |
+
+## Native appends of horizons, and native parts of a get
+
+| Test that was changed or deleted | Verdict |
+| --- | --- |
+| Six sets of faults that are put into `os.pwritev` | As strict. Each native append first meets the same fault, by an empty write to the same file. No limit, timing or workload changed |
+| The simulator's disk | It lends no file, so no seed takes the new path. Two chaos runs with 24 power cuts, crashes and stuck or full disks held on it |
+| `call_in_python`, and a renamed variable in `test_merges_under_faults.py` | As strict |
+| A step that lacks a task | Stricter. Its plain case is no longer expected to fail |
