@@ -228,6 +228,7 @@ Read these first, in this order. The sections below list every entry, by subject
 - [What Gridlink assumes of other systems](other-peoples-formats.md)
 - [Second readings of changed tests](second-readings.md), and [those of 0.8.0, by feature](second-readings/)
 - [The last check of 0.6.0](the-last-check.md), and [the check of 0.8.0's promises](the-check-of-0.8.0.md)
+- [The testers' scripts on 0.8.0](scripts-on-the-release.md)
 
 ## Designs that were not kept
 
