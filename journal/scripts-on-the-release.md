@@ -64,7 +64,7 @@ Where there was a copy, the last pass ran only that. `leads/16` failed as writte
 | --- | --- | --- |
 | `scale/02` | With 7,680 inputs and no fault, the coordinator was replaced 21 times in a run that passed. In one that failed it was 74 times, and gets raised `PeerLost` | Fixed |
 | `clients/13` | It passed, but its error read `put("surface", t=2000 (2000-01-01 00:33:20)-01-01T03:00:00...)`. The rule that adds dates took the year of a call's date for seconds | Fixed, for durations too |
-| `specs/03` | It passed, but `down` raised `NotSaved` in four of five runs, where 0.7.0 succeeded in all three | A [known issue](../docs/known-issues.md#brokers-disks-and-networks) |
+| `specs/03` | It passed, but `down` raised `NotSaved` in five of six runs, where 0.7.0 succeeded in all three | A [known issue](../docs/known-issues.md#brokers-disks-and-networks) |
 
 The last two had the status 0. They were found by reading each script's last lines, and by comparing 91 scripts whose output had an error or a refusal with their output on 0.7.0.
 
