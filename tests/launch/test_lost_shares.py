@@ -6,6 +6,7 @@ from itertools import product
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from gridlink.client import admin
 from gridlink.launch.strays import send
@@ -176,13 +177,16 @@ def test_down_does_not_end_ranks_that_have_all_closed(start):
 
 
 @pytest.fixture
-def moved(start):
+def moved(start, request):
     """The atmosphere's rank 1 keeps crashing on m3 after step 6, and has begun again on m4."""
     command = f"{MODEL} atmosphere {STEPS}"
     check = "case $GRIDLINK_RUN in */disk3) [ -e sick ] && exit 3;; esac"
     text = coupled(True).replace(command, f"{check}; exec {command}")
     run, seeds, machines = start(text, [*shares(4), "spare"])
     at_step_6(run), wait_until(lambda: "Standing by" in machines[4].output)
+    if getattr(request, "param", None) == "stood down":  # Its broker had come second to m3's own.
+        card = RunFolder(run.path / "disk3").card("m3")
+        RunFolder(run.path / "disk4").post(replace(card, machine="m4", life=card.life ^ 1))
     for name in "sick", "crash-atmosphere-1-7", "hold-ocean-10":
         (run.path / name).touch()
     (run.path / "hold-ocean-6").unlink()
@@ -191,6 +195,7 @@ def moved(start):
     return run, seeds, machines
 
 
+@pytest.mark.parametrize("moved", ["unused", "stood down"], indirect=True)
 def test_a_sick_machines_ranks_move_to_a_spare(moved):
     run, _, machines = moved
     (run.path / "hold-ocean-10").unlink()

@@ -2,6 +2,7 @@
 
 import logging
 import secrets
+import socket
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -29,8 +30,9 @@ from gridlink.launch.supervision.asking import ask
 from gridlink.launch.supervision.end_watch import EndWatch
 from gridlink.launch.supervision.loop import Loop
 from gridlink.util.machine_lost import MachineLost
-from gridlink.wire.folder import RunFolder
+from gridlink.wire.folder import RunFolder, local_address
 from gridlink.wire.job import SPARE, JobTerms, Orders, Process, Report, TaskRecord, Vacancy
+from gridlink.wire.sockets import is_listening
 
 log = logging.getLogger(__name__)
 
@@ -122,11 +124,19 @@ def _take_over(
     config = replace(config, name=vacancy.broker or config.name, share=vacancy.share)
     if not vacancy.replaces_broker:
         log.warning("Taking over the ranks of share %s, without a broker.", vacancy.share)
+        _withdraw_ended_brokers(folder, config.machine)
         return RanksOnlyLauncher(run, folder, replace(config, command=vacancy.command), end)
     fate = "has not come" if vacancy.is_unstarted else "is lost"
     owner = vacancy.broker or "its machine"
     log.warning("Taking over share %s from %s, which %s.", vacancy.share, owner, fate)
     return PerMachineLauncher(run, folder, config, heir=not vacancy.is_unstarted)
+
+
+def _withdraw_ended_brokers(folder: RunFolder, machine: str) -> None:
+    """A spare that was called before, and stood down, still has the card of the broker it began."""
+    for card in folder.cards_on(socket.gethostname()):
+        if card.machine == machine and not is_listening(local_address(card.life)):
+            folder.withdraw(card)
 
 
 class RanksOnlyLauncher(ShareLauncher):

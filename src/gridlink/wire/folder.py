@@ -586,6 +586,10 @@ class RunFolder:
         (self._host_dir(card.host) / card.name).touch()
         write_whole(self.path / "brokers" / f"{card.name}.json", msgspec.json.encode(card))
 
+    def withdraw(self, card: BrokerInfo) -> None:
+        """Undo `post`, so that ranks do not take this broker for their machine's."""
+        (self.path / "brokers" / f"{card.name}.json").unlink(missing_ok=True)
+
     def card(self, broker: str) -> BrokerInfo | None:
         """The card of the broker's latest life, which may have ended."""
         try:
