@@ -95,6 +95,11 @@ which fits a wait in its own global sum. Nine machines were left out. In the run
 - **A launcher that has no answer dials the seeds** every half second to two seconds, which adds to their load.
 - **In a dense stall, a broker looks through every waiting pull at each tick** (`serve_partly`). That was about 40% of a seed's samples when it did not coordinate.
 
+## The question of the end
+
+On the final source, does that job (dense, 10,000 ranks, about 490 machines and a spare, one destroyed) end with every value right? If its end is slow, what does it wait for?
+It showed only at that size: ten machines on one host ended in 9–10 s. There is one run, with fewer steps. If the end is slow, `status`, the logs and the live processes are taken before the machines go back.
+
 ## The cost
 
 | | Minutes | Core-hours |
