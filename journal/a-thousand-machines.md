@@ -100,6 +100,25 @@ which fits a wait in its own global sum. Nine machines were left out. In the run
 On the final source, does that job (dense, 10,000 ranks, about 490 machines and a spare, one destroyed) end with every value right? If its end is slow, what does it wait for?
 It showed only at that size: ten machines on one host ended in 9–10 s. There is one run, with fewer steps. If the end is slow, `status`, the logs and the live processes are taken before the machines go back.
 
+**It ended, 47 s after its last step, and none of 14 billion values was wrong. What the end waits for is still not known.**
+This ran 37d7e008, on 499 machines and a spare, with `--fraction 1 --size large --layouts dense --spare --lose 351 --steps 24 --step-seconds 0.3`. That is 49 steps, where the run before had 73.
+No machine was reported to have bad links, so none was left out. One mend came later and was not in it: ba2de931, for a spare that is called twice.
+
+| | Seconds |
+| --- | --- |
+| First frames, from the commands' start; from the last `join` | 77; 14.9 |
+| From the loss: its shard moved; the atmosphere's 5,360 ranks had joined again; they had frames | 3.1; 44; 53 |
+| The longest wait of the other models | 63 |
+| From the last step: the only change of coordinator | 21 |
+| `status` showed every rank closed, the archiver's and the viewer too, and all 499 brokers up | About 35–40 |
+| The brokers exited | 45–47 |
+
+So for the last seconds at least, the job waited for no rank's work. The live processes were listed 55 s after the last step, which was too late: no rank or broker was left. From 9 s after the last step until their exit,
+the brokers logged nothing but the election. It came at the end again, after one coordinator had lasted through the start and the loss.
+
+This does not explain the run that did not end, and one good run does not close it. That run had a machine with bad links, and its seeds logged silent brokers and moving shards late in the run. This one had neither at its end.
+Whether that is the difference was not tested. A next run should sample the seeds' and launchers' stacks from the last step on, by itself, since 47 s is too short to do it by hand.
+
 ## The cost
 
 | | Minutes | Core-hours |
@@ -107,6 +126,7 @@ It showed only at that size: ten machines on one host ended in 9–10 s. There i
 | The first 500: five runs and the probe | 29 | 245 |
 | The second | 12 | 99 |
 | The third, with its two false starts | 24 | 200 |
+| The fourth, for the end | 13 | 105 |
 
 Starting 500 machines took 5 minutes. A built checkout without the test packages is 80 MB as one archive, and was on all of them in under a minute, with nothing to compile.
 That replaces the copy and the build in [the steps for 1,000](three-hundred-machines.md#the-steps-for-1000). The machine to be destroyed must have no archiver rank and no viewer, whose last records would go with it.
