@@ -5,6 +5,37 @@ has the commands, and the figures of I and later. Times are in ms, and every run
 
 ## The figures of 0.8.0
 
+P timed 82395c36, 0.7.0 (8ee006c2), YAC 3.21 and the first version (719f2f8) in turns, with O's driver and scripts, for 96 timed steps. YAC and the first version ran within 0.7.0's turns.
+No turn was a warm-up. Neither earlier version has `lost_reads`, so their runs serve both the rows for `"accept"` and those for the default.
+
+| Whole job | 0.8.0 | 0.7.0 | Over 0.7.0 | Over YAC | Side by side with YAC | Must | Aim |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| In a job, `"accept"` | 58.6, 59.9, 58.3 | 436.2, 396.8, 471.2 | 0.13 | 1.07 | 0.97, 1.09, 1.06 | 1.0: **missed** | 0.7 |
+| The same, 128 ranks to a broker | 73.2, 72.2, 74.0 | Not timed | | 1.33 | 1.21, 1.32, 1.35 | 1.1: **missed** | 0.8 |
+| In a job, the default `"fail"` | 82.8, 86.6, 86.5 | 436.2, 396.8, 471.2 | 0.20 | 1.58 | 1.37, 1.58, 1.58 | None | |
+| `together` | 43.1, 44.4, 44.3 | 68.1, 60.3, 62.4 | 0.71 | 0.81 | 0.71, 0.81, 0.81 | 0.7: **missed** | 0.5 |
+| `together`, 128 ranks to a broker | 52.1, 52.5, 53.6 | 89.0, 72.5, 76.3 | 0.69 | 0.96 | 0.86, 0.96, 0.98 | 0.85: **missed** | 0.6 |
+| `together`, 29 ranks | 30.9, 30.4, 50.6 | 30.3, 29.9, 31.3 | 1.02 | 1.09 | 0.94, 1.12, 1.79 | 1.0: **missed** | 0.85 |
+| Outside a job, `"accept"` | 43.2, 44.3, 45.0 | 111.2, 107.8, 107.1 | 0.41 | 0.81 | 0.71, 0.81, 0.82 | None | |
+| Outside a job, the default `"fail"` | 67.9, 69.0, 68.6 | 111.2, 107.8, 107.1 | 0.64 | 1.25 | 1.12, 1.26, 1.25 | None | |
+
+YAC took 60.5, 54.9, 54.9 with 977 ranks, and 32.7, 27.2, 28.3 with 29. The first version took 105.6, 104.0 and 100.6 outside a job. The default now takes 0.66 of that, and `"accept"` 0.43.
+
+| `exchange small --steps 100` | 0.8.0 | 0.7.0 | Ratio of medians | The first version |
+| --- | --- | --- | --- | --- |
+| In a job, with `"accept"`: p50 | 6.09, 5.80, 5.73 | 44.07, 43.61, 40.37 | 0.133, so the must of 0.15 is met | Not timed |
+| Its p99 | 8.77, 11.60, 9.32 | 72.73, 65.12, 61.62 | 0.14 | |
+| Outside a job, with the default: p50 | 5.43, 5.45, 5.25 | 6.58, 6.35, 6.47 | 0.84 | 8.01, 8.15, 7.93 |
+| Its p99 | 8.33, 7.28, 7.26 | 9.50, 8.79, 9.48 | 0.77 | 9.59, 10.01, 9.14 |
+
+- **All five musts against YAC are missed.** [The step's targets](the-steps-targets.md) points to the profile, the roofline and the attempts for each.
+- Since O, [the default reader](the-default-reader.md#the-causes) went from 112 to 87 ms in a job, and from 96 to 69 outside one. Nothing was changed for the other rows.
+- One run of 29 ranks took 50.6 ms, on a quiet host. Its cause is not known.
+- The cores waited 49, 3 and 3 s for the host in 0.7.0's turns, and 1, 2 and 1 s in the new code's. That first turn has YAC's slowest runs, and three of 0.7.0's.
+- Not timed in P, for lack of time: forced packets, the critical path, and a job with checkpoints.
+
+## Sitting O: before the default reader's fixes
+
 O timed 53301f59, 0.7.0 (8ee006c2) and YAC 3.21 in turns, under N's driver, with 96 timed steps. YAC ran within 0.7.0's turns. No turn was a warm-up, but most of the machine's memory
 was touched once before the first. [A patch](paths/timing-and-tracing-one-host.patch) has the scripts. 0.7.0 has no `lost_reads`, so its runs serve both the rows for `"accept"` and those for the default.
 

@@ -7,11 +7,11 @@ It also has the cases beside the whole job. [The step's figures](step-figures.md
 
 | Measure | Must | Result | Verdict |
 | --- | --- | --- | --- |
-| `together`, over YAC | 0.7 | 0.78 | **Missed** |
-| The same with 128 ranks to a broker | 0.85 | 0.99 | **Missed** |
-| `together --scale cores`, over YAC | 1.0 | 1.07 | **Missed,** within the noise |
-| In a job with `"accept"`, over YAC | 1.0 | 1.03 | **Missed,** within the noise |
-| The same with 128 ranks to a broker | 1.1 | 1.32 | **Missed** |
+| `together`, over YAC | 0.7 | 0.81 | **Missed** |
+| The same with 128 ranks to a broker | 0.85 | 0.96 | **Missed** |
+| `together --scale cores`, over YAC | 1.0 | 1.09 | **Missed** |
+| In a job with `"accept"`, over YAC | 1.0 | 1.07 | **Missed** |
+| The same with 128 ranks to a broker | 1.1 | 1.33 | **Missed** |
 | Packets forced, over 0.7.0 | 0.55 | 0.82 | **Missed** |
 | Processor time with working models, over 0.7.0's 10 s | 0.35 | 0.47, 0.51 | **Missed** |
 | The demo's overhead | 5% | 3.0 ± 4.5%, and 9.8 ± 6.6% | **Not shown,** and missed in the longer run |

@@ -323,7 +323,7 @@ A round trip took 1.3 ms.
 
 ## The third table: in a job, on one host
 
-Commit 53301f59 ran `benchmarks.whole_job --in-job --accept` three times, in [sitting O](step-figures.md#the-figures-of-080). That is the full 977 ranks, with no synced put, no work and no checkpoint.
+Commit 53301f59 ran `benchmarks.whole_job --in-job --accept` three times, in [sitting O](step-figures.md#sitting-o-before-the-default-readers-fixes). That is the full 977 ranks, with no synced put, no work and no checkpoint.
 **Its 62 machines are simulated on one host of 32 cores,** with one disk and loopback. The shares are therefore of that host's cores, and the table cannot be compared with the first two.
 Figures are means of the three runs. They count the 61 machines that have models' ranks, and a machine has finished when all of those have.
 
