@@ -193,3 +193,9 @@ With a spare in place and the coordinator frozen or killed amid the end, 120 sim
 
 The seeds' logs show late puts until 20 s before the election, and brokers that fell silent, so some share may still have been at work. They cannot show which. One guess is untested:
 a launcher with no news gives its report 1 s, so a coordinator that stays slower than that could never tell it that the run is over.
+
+## A long `lost` must not hold a spare back
+
+When `--share` came under the policy, it took Slurm's shortest wait, a tenth of `lost`. With `lost = "1h"`, a spare then waited six minutes for a destroyed machine whose restart cost seconds.
+Two older fault tests forbid that. One had been loosened to fit, and the other failed in the whole suite. Both now stand as they were, and under `--share` the shortest wait is at most 6 s.
+Nothing changes at the default of 60 s, or under Slurm, whose own word ends the wait for a dead node.

@@ -5,7 +5,22 @@ The host had 32 cores, which others shared, at a load of 50 to 700.
 
 ## The last check
 
-It ran on 82395c36, the final source, with new seeds. **No put was lost, and no value or exit status was wrong.** One job failed though it need not have, which breaks promise 8. That bug is open.
+The check below found one breach. After its fix, the author of that fix ran the same scripts on ba2de931, with new seeds from 2531600.
+
+| Check | Result |
+| --- | --- |
+| `make promises` | 26 of 26 held |
+| Recorded jobs: 43 runs in 202 jobs, 21 in a scheduler's job, and 24 with an ensemble | All held |
+| The simulator, `--harsh`, in twelve kinds | 495 of 496 seeds held |
+
+The other seed is `--first 25324034 --harsh --resuming`, and it fails on earlier builds too. One rank of a reader resumes from its own file at t=12, and so skips the four checkpoints that its peer takes.
+The producer then waits for a checkpoint that never comes. That is a true deadlock, and the error names it and its remedy, but the referee does not expect it. It is unchanged.
+
+One change of the source came later: [how long a spare waits](one-policy.md#a-long-lost-must-not-hold-a-spare-back) if `timeouts.lost` is over a minute.
+
+## The check before it
+
+It ran on 82395c36, with new seeds. **No put was lost, and no value or exit status was wrong.** One job failed though it need not have, which broke promise 8.
 
 | Check | Runs | Faults | Puts, and of those native | Gets, and of those native | Result |
 | --- | --- | --- | --- | --- | --- |
@@ -18,7 +33,7 @@ The first two kinds have inexact models. There were 18 ensembles, of which 5 los
 
 **The run that failed.** Under `--share`, a machine crashed and came back just as its spare was called, so the spare stood by again. That machine's rank then kept crashing, and the spare
 was called to take its ranks without a broker. Each join there was refused with "m3 has taken over this machine's ranks", and the job ended with 1 and that error. The next job finished the run, with every read right.
-The spare's first start had probably left a broker's card in its folder, but that was not confirmed. It is in the known issues, with no test.
+The spare's first start had left a broker's card in its folder. It now withdraws that card (ba2de931), and a test that plants one failed first.
 
 ## The three kinds of check
 

@@ -11,10 +11,11 @@ Each test was read beside its old form, by someone who had not changed it.
 
 The simulator's runs are too small to break a walk off. So 142 fresh harsh seeds of six kinds were run with three items to a turn. All held.
 
-## Guests and merges
+## Guests, merges and storage
 
 | Test that was changed | Verdict |
 | --- | --- |
+| The bounds on storage, in the simulator and the chaos runs | **Looser by one read** for a reader with checkpoints. They are `gridlink plan`'s own figure, which [was too low](../bugs/a-read-more-than-planned.md). They still demand that storage keeps to the plan |
 | A guest that dies as its get returns | As strict. Its scenario moved into a function, unchanged |
 | `test_no_read_is_skipped_or_lost`, for merges | As strict. A variable was renamed |
 | `call_in_python` | It also turns off the plans for a merge's parts, so it still does what its name says |
@@ -24,7 +25,7 @@ The simulator's runs are too small to break a walk off. So 142 fresh harsh seeds
 | Test that was changed or deleted | Verdict |
 | --- | --- |
 | A machine that only the coordinator misses | Stricter: the 16 seeds of the expected failure must now hold. Without `_TO_TUNNEL` they fail |
-| The same, for a machine that is cut off from all | **Weaker, on purpose.** `lost` went from 300 to 60, since a silent machine is now waited for at least a tenth of it. `test_shares.py` bounds that wait from both sides |
+| The same, for a machine that is cut off from all | **It was weaker:** `lost` had gone from 300 to 60, since a silent machine was waited for at least a tenth of it. The rule was then mended, and the test has its 300 again |
 | A finish before the broker has enlisted, deleted with `Finish` | Its successor is as strict. It fails if a finish is tied to a broker's life |
 | No spare is blamed without a quorum, a mock | **Its successor was weaker.** No outcome is told while the records take no writes, so it passed with the policy's clock left running. A second test now has a spare, which must get the share after the outage. That fails without the rule |
 | A second spare while a broker is let in, and an ousted broker's late word | As strict. Only the call changed |

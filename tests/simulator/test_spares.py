@@ -87,7 +87,7 @@ def test_a_broker_that_wakes_while_its_spare_starts_is_given_no_copies():
 
 @pytest.mark.parametrize(
     ("is_dead", "lost", "seed"),
-    [(False, 300.0, 0), *((False, 30.0, seed) for seed in range(16)), (True, 60.0, 0)],
+    [(False, 300.0, 0), *((False, 30.0, seed) for seed in range(16)), (True, 300.0, 0)],
 )
 def test_a_machine_that_only_the_coordinator_misses_has_time_to_dig_its_tunnel(is_dead, lost, seed):
     def story(world):

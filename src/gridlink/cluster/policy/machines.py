@@ -6,6 +6,7 @@ the price of a machine that is really dead. A broker that is moved keeps its nam
 """
 
 from collections import Counter
+from math import inf
 
 from gridlink.cluster.policy.facts import AbsentBroker, MissingMachine
 from gridlink.cluster.policy.turn import Replace, Turn
@@ -104,8 +105,9 @@ def _has_waited(turn: Turn, silence: float, cost: float) -> bool:
     return has_waited(turn.run.lost, min(silence, turn.facts.losses.since_return), cost)
 
 
-def has_waited(lost: float, silence: float, cost: float) -> bool:
-    return silence >= min(max(cost, _SHORTEST_WAIT * lost), LONGEST_WAIT * lost)
+def has_waited(lost: float, silence: float, cost: float, enough: float = inf) -> bool:
+    """However long `lost` is, a restart that costs nothing waits no longer than `enough`."""
+    return silence >= min(max(cost, min(_SHORTEST_WAIT * lost, enough)), LONGEST_WAIT * lost)
 
 
 def _cost(turn: Turn, tasks: list[TaskRecord], machine: MissingMachine) -> float:

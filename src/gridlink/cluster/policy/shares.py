@@ -74,9 +74,9 @@ def _is_due(run: RunSpec, shares: Shares, share: AbsentShare) -> bool:
     else:
         goes_back = any(spec.restarts_at_cut for spec in specs.values())
         replayed = (seconds for name, seconds in share.replay.items() if goes_back or name in specs)
-        cost = max([*replayed, _TO_TUNNEL])
+        cost = 0.0 if share.has_hung_up else max([*replayed, _TO_TUNNEL])
         silence = min(share.silence, shares.since_return)
-        has_waited_enough = has_waited(run.lost, silence, 0.0 if share.has_hung_up else cost)
+        has_waited_enough = has_waited(run.lost, silence, cost, enough=_TO_TUNNEL)
         has_waited_enough &= share.is_compared
     return has_waited_enough and shares.loses_nothing(share.vacancy)
 
