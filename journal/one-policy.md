@@ -198,4 +198,5 @@ a launcher with no news gives its report 1 s, so a coordinator that stays slower
 
 When `--share` came under the policy, it took Slurm's shortest wait, a tenth of `lost`. With `lost = "1h"`, a spare then waited six minutes for a destroyed machine whose restart cost seconds.
 Two older fault tests forbid that. One had been loosened to fit, and the other failed in the whole suite. Both now stand as they were, and under `--share` the shortest wait is at most 6 s.
+That alone did not mend the second test, since the surveys which must come first were also timed by `lost`.
 Nothing changes at the default of 60 s, or under Slurm, whose own word ends the wait for a dead node.

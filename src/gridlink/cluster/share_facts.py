@@ -22,6 +22,8 @@ _UNHEARD = 0.25
 """The share of `timeouts.lost` after which a launcher that has no broker counts as absent."""
 _FIRST_SURVEY, _SURVEYS = 1 / 30, 1 / 15
 """Shares of `timeouts.lost`. Two surveys fit into the shortest wait for a silent machine."""
+_LONG_LOST = 60.0
+"""A longer `timeouts.lost` does not lengthen that wait, so it does not put those surveys off."""
 _SPARES_SILENCE = 3.0
 _WORKED = "worked/components"
 _Work = dict[str, tuple[tuple[int, int, int], float]]
@@ -241,7 +243,7 @@ class ShareFacts:
 
     def _survey_if_due(self, absent: list[AbsentShare], window: float) -> None:
         """A survey keeps a large run's coordinator busy, so each has to have a reason."""
-        lost, rest = self._view.spec.lost, window / 2 if self._spares else inf
+        lost, rest = min(self._view.spec.lost, _LONG_LOST), window / 2 if self._spares else inf
         for each in absent:
             silent_for = self._now() - self._absent[each.vacancy.share].since
             if each.has_come and not each.is_done and silent_for >= _FIRST_SURVEY * lost:
